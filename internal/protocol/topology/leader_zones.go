@@ -36,6 +36,9 @@ type Distances struct {
 	changeCount, moveCount int
 	// demotedZones had the leaders before the last move.
 	demotedZones []string
+	// stableRoundCount rounds have kept the ranks. hasFirstRanks is true if their last change was the cluster's first.
+	stableRoundCount int
+	hasFirstRanks    bool
 	// latest is from the last round whose reports were complete.
 	latest zoneDistances
 }
@@ -179,9 +182,12 @@ func (d *Distances) updateRanks(t *wire.Topology, outages *ZoneHistory) (hasMove
 		ranks[node.Zone] = max(ranks[node.Zone], node.LeaderRank) // A node that was just added has 0.
 	}
 	if len(ranks) > 1 {
-		previous := listBestZones(ranks)
+		previous := ranks
 		ranks = d.settleRanks(ranks, d.proposeRanks(t, ranks, outages))
-		hasMoved = !slices.Equal(previous, listBestZones(ranks))
+		hasMoved = !slices.Equal(listBestZones(previous), listBestZones(ranks))
+		if d.stableRoundCount++; !maps.Equal(previous, ranks) {
+			d.stableRoundCount, d.hasFirstRanks = 0, len(listBestZones(previous)) == len(previous)
+		}
 	}
 	for _, node := range members {
 		if node.LeaderRank = ranks[node.Zone]; hasMoved {

@@ -146,7 +146,8 @@ func PlaceReplicas(cluster *config.Cluster, replicaCount, controlReplicaCount in
 		}
 	}
 	// The greedy choice can leave the last groups only loaded nodes in the zones that they need.
-	corrector := &planner{placer: p, incomingCounts: map[uint32]int{}}
+	// Its count of 0 makes every replica a possible source.
+	corrector := &planner{placer: p, incomingCounts: map[uint32]int{}, minReplicaCounts: map[string]int{"": 0}}
 	for _, placement := range t.Groups {
 		corrector.Groups = append(corrector.Groups, &GroupReport{CurrentNodes: placement.Target})
 	}

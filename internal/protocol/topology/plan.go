@@ -71,6 +71,7 @@ const (
 	ReasonDead    Reason = "dead"
 	ReasonDrain   Reason = "drain"
 	ReasonZone    Reason = "zone"
+	ReasonQuorum  Reason = "quorum"
 	ReasonBalance Reason = "balance"
 	ReasonLoad    Reason = "load"
 )
@@ -109,8 +110,9 @@ type planner struct {
 	nonVoterCopyCount int
 	incomingCounts    map[uint32]int
 	silentCount       int
-	// minReplicaCount is at most the count of any candidate at the start of the round.
-	minReplicaCount int
+	// minReplicaCounts has the least count among each zone's candidates at the start of the round, and zoneRanks that zone's rank.
+	minReplicaCounts map[string]int
+	zoneRanks        map[string]uint32
 }
 
 // Plan updates t with the observed voters, begins the moves that are due and
@@ -127,10 +129,7 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 		p.followGroup(t, placement, observation.Groups[index])
 	}
 	p.placer = newPlacer(t, p.isAvailable)
-	p.minReplicaCount = len(t.Groups)
-	for _, node := range p.candidates {
-		p.minReplicaCount = min(p.minReplicaCount, p.replicaCounts[node.Id])
-	}
+	p.describeZones()
 	activeCount, healingCount := 0, 0
 	for _, node := range t.Nodes {
 		hasReplicas := CountReplicas(t, node.Id) > 0
@@ -157,6 +156,17 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 		p.orderControlVoters()
 	}
 	return p.Outcome
+}
+
+// describeZones sets minReplicaCounts and zoneRanks.
+func (p *planner) describeZones() {
+	p.minReplicaCounts, p.zoneRanks = map[string]int{}, map[string]uint32{}
+	for _, node := range p.candidates {
+		if count, found := p.minReplicaCounts[node.Zone]; !found || p.replicaCounts[node.Id] < count {
+			p.minReplicaCounts[node.Zone] = p.replicaCounts[node.Id]
+		}
+		p.zoneRanks[node.Zone] = max(p.zoneRanks[node.Zone], node.LeaderRank)
+	}
 }
 
 // planLeaders moves no leader by count or load while a lost zone is returning, since that zone will soon take them back.
@@ -192,10 +202,14 @@ func (p *planner) planMoves(moveLimit int) {
 	for index := range p.topology.Groups {
 		p.assignVotes(index)
 	}
-	for _, reason := range []Reason{ReasonDead, ReasonDrain, ReasonZone, ReasonBalance} {
+	for _, reason := range []Reason{ReasonDead, ReasonDrain, ReasonZone, ReasonQuorum, ReasonBalance} {
 		for index := range p.topology.Groups {
-			if p.moveCount < moveLimit && p.canMove(index) {
+			switch {
+			case p.moveCount >= moveLimit || !p.canMove(index):
+			case reason != ReasonQuorum:
 				p.planMove(index, reason)
+			case index < len(p.topology.Groups)-1:
+				p.planQuorumMove(index)
 			}
 		}
 	}
@@ -270,12 +284,17 @@ func (p *planner) canMove(index int) bool {
 	return report != nil && len(report.CurrentNodes) > len(report.Voters)/2 && hasSameIDs(ListTargetVoters(placement), placement.Replicas)
 }
 
+// mayMoveOptionally reports whether the group may begin a move that nothing forces.
+func (p *planner) mayMoveOptionally(index int) bool {
+	return !p.DisableBalancing && p.silentCount == 0 && len(p.Groups[index].CurrentNodes) >= len(p.topology.Groups[index].Target)
+}
+
 // planMove moves the first voter of the group for which reason holds and a destination exists.
 func (p *planner) planMove(index int, reason Reason) (hasMoved bool) {
 	placement, report := p.topology.Groups[index], p.Groups[index]
 	target := placement.Target
 	isOptional := reason == ReasonZone || reason == ReasonBalance
-	if isOptional && (p.DisableBalancing || p.silentCount > 0 || len(report.CurrentNodes) < len(target)) {
+	if isOptional && !p.mayMoveOptionally(index) {
 		return false
 	}
 	// The preferred leader is considered last.
@@ -283,7 +302,7 @@ func (p *planner) planMove(index int, reason Reason) (hasMoved bool) {
 		if !p.isDue(from, target, report, reason) {
 			continue
 		}
-		to, excess := p.chooseDestination(index, from, maxHealingShare, p.mayTakeVote(ListTargetVoters(placement), from))
+		to, excess := p.chooseRankedDestination(index, from, reason)
 		isNonVoter := false
 		if to == nil && !isOptional {
 			to, isNonVoter = p.chooseCrowdedDestination(index, from, reason)
@@ -370,7 +389,13 @@ func (p *planner) isDue(id uint32, target []uint32, report *GroupReport, reason 
 	case ReasonZone:
 		return p.getZoneExcess(target, id) > 0
 	default:
-		return p.replicaCounts[id] > p.minReplicaCount+1 && !FindNode(p.topology, id).GetReceivedLoad()
+		node := FindNode(p.topology, id)
+		for zone, minCount := range p.minReplicaCounts {
+			if p.replicaCounts[id] > minCount+1 && p.zoneRanks[zone] <= node.GetLeaderRank() {
+				return !node.GetReceivedLoad()
+			}
+		}
+		return false
 	}
 }
 

@@ -1,0 +1,71 @@
+package topology
+
+// With two replicas in the leaders' zone and two in the next, a partition has a near successor for its leader, and its quorum needs only one of
+// two distant followers. An even spread gives that to a third of the partitions. The zones' ranks are unknown when a cluster is created, so
+// replicas move once they are, but only while they are small. No other move gives up a rank without need. See journal/leader-latency.md.
+
+import "github.com/nivara-health/quorate/internal/contract/wire"
+
+// maxQuorumMoveBytes is the mean size of the replicas on a leader's node up to which a replica moves for ReasonQuorum.
+const maxQuorumMoveBytes = 64 << 20
+
+// areRanksSettled is false while the ranks may be those of a passing fault: until they have lasted as long as a node's death takes.
+// A cluster's first ranks count at once.
+func (p *planner) areRanksSettled() bool {
+	return p.Distances != nil && p.Zones != nil &&
+		(p.Distances.hasFirstRanks || p.Distances.stableRoundCount >= p.Zones.healingRounds/healingFactor)
+}
+
+// planQuorumMove moves a voter of the partition to a zone of a better rank, if that has room under the zone limit and no fewer nodes.
+func (p *planner) planQuorumMove(index int) {
+	placement, report := p.topology.Groups[index], p.Groups[index]
+	source := p.Capacities[report.Leader]
+	if !p.mayMoveOptionally(index) || !p.areRanksSettled() || placement.NonVoter != 0 ||
+		source.DataBytes == 0 || source.DataBytes/uint64(max(len(source.Replicas), 1)) > maxQuorumMoveBytes {
+		return
+	}
+	// Of the worst rank, the node with the most replicas gives one up.
+	var from *wire.TopologyNode
+	for _, id := range placement.Target[1:] {
+		node := FindNode(p.topology, id)
+		if from == nil || node.LeaderRank > from.LeaderRank || node.LeaderRank == from.LeaderRank && p.replicaCounts[id] > p.replicaCounts[from.Id] {
+			from = node
+		}
+	}
+	if !p.hasRoomAtBetterRank(placement.Target, from.GetLeaderRank()) {
+		return
+	}
+	mayTakeVote, mayHost := p.mayTakeVote(placement.Target, from.Id), p.mayHostReplica(index, overloadedShare)
+	to, excess := p.chooseNode(subtractIDs(placement.Target, []uint32{from.Id}), len(placement.Target), func(node *wire.TopologyNode) bool {
+		return node.LeaderRank < from.LeaderRank && p.zoneSizes[node.Zone] >= p.zoneSizes[from.Zone] && !isRelieved(node) && mayTakeVote(node) && mayHost(node)
+	})
+	if to != nil && excess == 0 && p.incomingCounts[to.Id] < maxIncomingCount {
+		p.beginMove(Move{GroupIndex: index, From: from.Id, To: to.Id, Reason: ReasonQuorum})
+	}
+}
+
+// hasRoomAtBetterRank reports whether a zone that precedes rank holds fewer of target than the zone limit.
+func (p *planner) hasRoomAtBetterRank(target []uint32, rank uint32) bool {
+	zoneCounts := p.countByZone(target)
+	for zone, zoneRank := range p.zoneRanks {
+		if zoneRank < rank && zoneCounts[zone] < min(p.getZoneLimit(len(target)), p.zoneSizes[zone]) {
+			return true
+		}
+	}
+	return false
+}
+
+// chooseRankedDestination is chooseDestination for a voter, among the nodes whose rank is no worse. A move that is not for
+// ReasonBalance takes any other node if none of those keeps the zone limit.
+func (p *planner) chooseRankedDestination(index int, from uint32, reason Reason) (chosen *wire.TopologyNode, excess int) {
+	mayTakeVote, rank := p.mayTakeVote(ListTargetVoters(p.topology.Groups[index]), from), p.getLeaderRank(from)
+	if !p.Zones.isLost(p.getZone(from)) {
+		chosen, excess = p.chooseDestination(index, from, maxHealingShare, func(node *wire.TopologyNode) bool {
+			return mayTakeVote(node) && (node.LeaderRank == rank || node.LeaderRank < rank && p.areRanksSettled())
+		})
+		if reason == ReasonBalance || chosen != nil && excess == 0 {
+			return chosen, excess
+		}
+	}
+	return p.chooseDestination(index, from, maxHealingShare, mayTakeVote)
+}

@@ -1,0 +1,68 @@
+package topology
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+)
+
+// newSizedRegionCluster has replicas of replicaBytes, and the zones' ranks in the order of the returned names.
+func newSizedRegionCluster(t *testing.T, replicaBytes uint64) (c *loadedCluster, zones []string) {
+	c, zones = newRegionCluster(t, 25, 45, 65)
+	c.zones, c.capacities = NewZoneHistory(10*testDeadRounds), Capacities{}
+	for _, node := range c.Nodes {
+		c.capacities.RecordReport(node.Id, LoadReport{DataBytes: replicaBytes, FreeBytes: 1 << 40})
+	}
+	return c, zones
+}
+
+func (c *loadedCluster) planRankedRounds(roundCount int) (moves []Move) {
+	for range roundCount {
+		observation := c.observe()
+		observation.Distances = c.distances
+		moves = append(moves, Plan(c.Topology, observation).Moves...)
+	}
+	return moves
+}
+
+func (c *loadedCluster) requireSpares(zones []string) {
+	c.t.Helper()
+	for index, placement := range c.Groups[:len(c.Groups)-1] {
+		counts := newPlacer(c.Topology, acceptAnyNode).countByZone(placement.Replicas)
+		require.Equal(c.t, map[string]int{zones[0]: 2, zones[1]: 2, zones[2]: 1}, counts, "partition %d", index)
+	}
+}
+
+func TestNewClusterGetsTwoReplicasInEachOfTheBestTwoZones(t *testing.T) {
+	c, zones := newSizedRegionCluster(t, 1<<20)
+	require.LessOrEqual(t, len(c.planRankedRounds(4*settleRoundCount)), 45)
+	c.requireSpares(zones)
+	leaderCounts, _ := c.countFirstNodes("")
+	require.Len(t, leaderCounts, 5)
+	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(leaderCounts))), 60/5+1)
+	require.Empty(t, c.planRankedRounds(20*testDeadRounds))
+
+	// The nodes with the fewest replicas are in the last zone.
+	require.NoError(t, c.setState(c.listZoneNodes(zones[0])[0], wire.NodeState_NODE_STATE_DRAINING))
+	c.liveness[c.listZoneNodes(zones[1])[0]] = Dead
+	c.planRankedRounds(4 * settleRoundCount)
+	c.requireSpares(zones)
+}
+
+func TestLargeReplicasDoNotMoveForASpare(t *testing.T) {
+	c, _ := newSizedRegionCluster(t, 1<<30)
+	require.Empty(t, c.planRankedRounds(20*testDeadRounds))
+}
+
+func TestZoneThatIsSlowForAWhileKeepsItsReplicas(t *testing.T) {
+	c, zones := newSizedRegionCluster(t, 1<<20)
+	c.planRankedRounds(4 * settleRoundCount)
+	reportRoundTrips(c, zones, []time.Duration{225, 245, 65}...)
+	require.Empty(t, c.planRankedRounds(2*settleRoundCount))
+	require.Equal(t, zones[1:2], ListLeaderZones(c.Topology))
+}
