@@ -78,3 +78,24 @@ func TestNearPeerStaysNearThroughAnOverload(t *testing.T) {
 	table.fillWindow(2, 30)
 	require.Equal(t, 30*time.Millisecond, table.GetRoundTrip(2))
 }
+
+func TestSamplesAboveTheLimitCountOnceTheyKeepArriving(t *testing.T) {
+	table := newTestTable()
+	table.fillWindow(2, 25)
+	table.fillWindow(2, 2000)
+	require.Equal(t, 25*time.Millisecond, table.GetRoundTrip(2))
+	table.now += maxSample + 1
+	table.fillWindow(2, 2000)
+	require.Equal(t, maxSample, table.GetRoundTrip(2))
+}
+
+func TestDelayExcludesTheDistanceOfTheZone(t *testing.T) {
+	table := newTestTable()
+	table.fillWindow(5, 25)
+	table.now += delayPeriod + 1
+	table.fillWindow(2, 25)
+	table.fillWindow(3, 26, 36)
+	table.fillWindow(4, 125)
+	delays := table.ListDelays(func(group.NodeID) string { return "b" })
+	require.Equal(t, map[group.NodeID]time.Duration{2: 0, 3: 5 * time.Millisecond, 4: 100 * time.Millisecond}, delays)
+}

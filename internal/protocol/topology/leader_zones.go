@@ -256,8 +256,13 @@ func (l *loadPlanner) returnLeaders() {
 			}
 			for _, destination := range l.estimates {
 				move := estimateMove(index, true, source, destination)
+				// A node that was relieved only at a higher share than overloadedShare has that much room, while it answers promptly.
+				maxShare := overloadedShare
+				if destination.load.Delay < minDelay {
+					maxShare = max(maxShare, float64(destination.RelievedAtBusyPercent)/100)
+				}
 				if destination.LeaderRank < source.LeaderRank && !hasPenalty(destination.TopologyNode) &&
-					move.toShare+loadMargin <= overloadedShare && l.isPermitted(move) {
+					move.toShare+loadMargin <= maxShare && l.isPermitted(move) {
 					l.performMove(move)
 				}
 			}

@@ -95,7 +95,8 @@ func (p *planner) balanceLoad(moveLimit int) {
 
 // discardUnsettledLoads forgets the measurements that a fault or an unfinished move distorts.
 func (l *loadPlanner) discardUnsettledLoads() {
-	if l.silentCount > 0 {
+	// A zone's loss lasts, and concentrates the leaders on fewer nodes.
+	if l.silentCount > l.lostCount {
 		clear(l.Loads.nodes)
 	}
 	for index, placement := range l.topology.Groups[:len(l.topology.Groups)-1] {

@@ -109,7 +109,8 @@ type planner struct {
 	// nonVoterCopyCount counts the running non-voters that are catching up.
 	nonVoterCopyCount int
 	incomingCounts    map[uint32]int
-	silentCount       int
+	// lostCount of the silent nodes are in a lost zone.
+	silentCount, lostCount int
 	// minReplicaCounts has the least count among each zone's candidates at the start of the round, and zoneRanks that zone's rank.
 	minReplicaCounts map[string]int
 	zoneRanks        map[string]uint32
@@ -143,12 +144,17 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 			if p.silentCount++; p.Zones.isHealing(node.Zone) {
 				healingCount++
 			}
+			if p.Zones.isLost(node.Zone) {
+				p.lostCount++
+			}
 		}
 	}
-	p.IsMassOutage = p.silentCount-healingCount > max(minOutageLimit, activeCount/outageDivisor)
+	outageLimit := max(minOutageLimit, activeCount/outageDivisor)
+	p.IsMassOutage = p.silentCount-healingCount > outageLimit
 	moveLimit := max(minMoveLimit, activeCount/nodesPerMove)
 	p.planMoves(moveLimit)
-	if !p.IsMassOutage && !p.DisableBalancing {
+	// Moving a leader copies nothing, so it does not wait for a lost zone's healing.
+	if p.silentCount-p.lostCount <= outageLimit && !p.DisableBalancing {
 		p.AreRanksChanged = p.Distances.updateRanks(t, p.Zones)
 		p.updatePenalties()
 		p.planLeaders(moveLimit)
@@ -178,6 +184,12 @@ func (p *planner) planLeaders(moveLimit int) {
 	isZoneReturning := slices.ContainsFunc(p.topology.Nodes, func(node *wire.TopologyNode) bool {
 		return isActive(node) && p.isAlive(node.Id) && p.Zones.isLost(node.Zone) && !p.Zones.isHealing(node.Zone)
 	})
+	for _, node := range p.topology.Nodes {
+		// It has lost all its leaders, and the mark would keep them from returning.
+		if isRelieved(node) && p.Zones.isLost(node.Zone) {
+			restoreCountBalance(p.topology, node)
+		}
+	}
 	isPinned := map[int]bool{}
 	for index, report := range p.Groups[:len(p.Groups)-1] {
 		if !isZoneReturning || report == nil || !isEligible(report.Leader) {
