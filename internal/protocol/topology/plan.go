@@ -196,7 +196,8 @@ func (p *planner) planLeaders(moveLimit int) {
 			continue
 		}
 		target := ListTargetVoters(p.topology.Groups[index])
-		if position := slices.Index(target, report.Leader); position == 0 || position > 0 && !isEligible(target[0]) {
+		position := slices.Index(target, report.Leader)
+		if position >= 0 && (!isEligible(target[0]) || p.getLeaderOrder(report.Leader) <= p.getLeaderOrder(target[0])) {
 			target[0], target[position], isPinned[index] = report.Leader, target[0], true
 		}
 	}
