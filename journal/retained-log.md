@@ -26,9 +26,10 @@ Half of the free space needs no setting, shrinks as the state grows, and also su
 | A window from the measured round trip | Not built. It needs the bandwidth too. |
 | **A stream beside Raft, on the bulk lane, whose window follows the delay of acknowledgements** | Built. Followers of earlier releases take it as ordinary appends. |
 
-A follower writes much faster than it executes. Unpaced, its write-ahead log would hold the whole absence, and relocate it. So it delays acknowledgements below the leader's commit index while 8 MiB are unapplied.
+A follower writes much faster than it executes. Unpaced, its write-ahead log would hold the whole absence, and relocate it. So it delays acknowledgements below the leader's commit index while 8 MiB are unapplied, or 128 MiB on its node: 340 groups with 4 MiB queued each would exceed its memory.
 
 ## What failed
 - A new leader's first heartbeat can precede its first tick, for a read. It named no index, and every follower deleted its files. A test with restarts found that.
 - The leader first counted only the machines of its configuration. A lost zone's replica leaves that after 30 s, so its log would have been released.
+- A held acknowledgement left only at the next tick, since the Raft loop did not learn that the entries were applied. To the window that looked like a long, empty link, and it grew to its maximum.
 - The stream never began in simulation, since Raft's first probe carried the whole backlog. Raft's messages now have the size of a chunk there too.

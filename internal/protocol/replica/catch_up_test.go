@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
@@ -199,6 +200,32 @@ func TestReplayingReplicaPacesItsLeaderAndDeclinesLeadership(t *testing.T) {
 	require.True(t, hasDeclined)
 	a.GetTaskDelay = nil
 	a.waitUntil("the end of the replay", isAccepting)
+}
+
+func TestReplayTakesLittleWhileItsNodeHasManyEntriesQueued(t *testing.T) {
+	a := startAbsence(t, 1)
+	a.RunFor(30 * time.Second)
+	slow := a.absent[0]
+	slow.startProcess()
+	r := slow.replica
+	storedIndex, chunkBytes := r.config.Log.GetLastPosition().Index, r.config.SnapshotChunkBytes
+	loop.PostEvery(r.config.RaftLoop, tickPeriod, func() {
+		r.config.ReplayMonitor.addQueuedBytes(maxNodeUnappliedChunks*chunkBytes+1, r.config.RaftLoop.GetElapsed())
+	})
+	a.GetTaskDelay = func(process *simloop.Process, loopName string) time.Duration {
+		if process == slow.process && loopName == "apply" {
+			return time.Duration(r.dispatches.byteCount) * 5 * time.Microsecond
+		}
+		return 0
+	}
+	a.setRoundTrip(slow, 10*time.Millisecond)
+	a.isLoadPaused = true
+	var maxBacklogCount uint64
+	a.waitUntil("the catch-up", func() bool {
+		maxBacklogCount = max(maxBacklogCount, r.config.Log.GetLastPosition().Index-max(slow.application.applied.Index, storedIndex))
+		return slow.getStatus().CaughtUp
+	})
+	require.Less(t, maxBacklogCount*proposalBytes, uint64(maxUnappliedChunks/2*chunkBytes))
 }
 
 func TestTransferOutlastsAnOutageAsLongAsItself(t *testing.T) {

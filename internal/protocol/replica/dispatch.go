@@ -41,8 +41,8 @@ type dispatchQueue struct {
 // changes take effect here, without waiting for the application.
 func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
 	entries := request.Entries
-	// A handover waits for all entries, and Raft may be holding back further ones.
-	isAwaited := m.leadership != nil && m.leadership.handover != nil || !m.isTrailing && entries[len(entries)-1].GetIndex() < m.commitIndex
+	// A handover waits for all entries, Raft may be holding back further ones, and a replay its acknowledgement.
+	isAwaited := m.leadership != nil && m.leadership.handover != nil || !m.isTrailing && entries[len(entries)-1].GetIndex() < max(m.commitIndex, m.transfers.replay.leaderCommitIndex)
 	r.postBatch(dispatchedBatch{node: m.node, responses: request.Responses}, entries, isAwaited)
 	r.postDigests(m, true) // After the entries, which the leader may not have executed on append.
 	for _, entry := range entries {

@@ -35,6 +35,8 @@ type logStream struct {
 	window                *sendwindow.Window
 	// hasProgress is true if ackedIndex has risen since the last tick.
 	hasProgress bool
+	// isQueued is true while a task will continue fillStream.
+	isQueued bool
 }
 
 // logStreams is empty unless the member leads.
@@ -98,19 +100,26 @@ func (r *Replica) lacksChunks(index uint64, chunkCount int) bool {
 	return index < r.dispatched.Index && r.config.Log.ExceedsBytes(index, r.dispatched.Index, chunkCount*r.config.SnapshotChunkBytes)
 }
 
+// fillStream sends one append in each task, so that new entries wait for one read of the disk at most.
 func (r *Replica) fillStream(m *member, stream *logStream) {
-	for stream.sentIndex < r.dispatched.Index && stream.window.GetFreeBytes() > 0 {
-		entries, err := raftStorage{r.config.Log, r}.Entries(stream.sentIndex+1, r.dispatched.Index+1, uint64(r.config.SnapshotChunkBytes))
-		if err != nil {
-			m.transfers.streams.endStream(stream) // Raft finds the entries compacted too, and sends a snapshot.
-			return
-		}
-		if !r.sendStreamAppend(m, stream, entries) {
-			return
-		}
-		stream.sentIndex += uint64(len(entries))
-		stream.window.AddMessage(stream.sentIndex, countDataBytes(entries)+len(entries)*entryOverheadBytes, r.config.RaftLoop.GetElapsed())
+	if stream.isQueued || stream.sentIndex >= r.dispatched.Index || stream.window.GetFreeBytes() <= 0 {
+		return
 	}
+	entries, err := raftStorage{r.config.Log, r}.Entries(stream.sentIndex+1, r.dispatched.Index+1, uint64(r.config.SnapshotChunkBytes))
+	if err != nil {
+		m.transfers.streams.endStream(stream) // Raft finds the entries compacted too, and sends a snapshot.
+		return
+	}
+	if !r.sendStreamAppend(m, stream, entries) {
+		return
+	}
+	stream.sentIndex, stream.isQueued = stream.sentIndex+uint64(len(entries)), true
+	stream.window.AddMessage(stream.sentIndex, countDataBytes(entries)+len(entries)*entryOverheadBytes, r.config.RaftLoop.GetElapsed())
+	r.tasks.post(func() {
+		if stream.isQueued = false; slices.Contains(m.transfers.streams, stream) {
+			r.fillStream(m, stream)
+		}
+	})
 }
 
 func (r *Replica) sendStreamAppend(m *member, stream *logStream, entries []*raftpb.Entry) (isSent bool) {

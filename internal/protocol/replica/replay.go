@@ -4,6 +4,7 @@ package replica
 // acknowledgements, or its write-ahead log would grow by the whole absence. To Raft, that is only a slow network.
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 const (
 	// maxUnappliedChunks, times Config.SnapshotChunkBytes, is twice maxApplyingBytes, so the apply loop has work for a round trip.
 	maxUnappliedChunks = 32
+	// While the apply loops of a node have maxNodeUnappliedChunks queued, each group's limit is one chunk.
+	maxNodeUnappliedChunks = 512
 	// A follower replays if it is executing entries that it knew to be committed replayLagTicks ago.
 	replayLagTicks = health.LeaseTicks
 	// replayHoldPeriod bridges the ticks at which a replay waits for entries.
@@ -23,7 +26,31 @@ const (
 
 // ReplayMonitor is shared by the replicas of a node, and is safe for concurrent use. A replay
 // takes all processors that it can get, so the node declines leadership until all its groups are current.
-type ReplayMonitor struct{ endNanos atomic.Int64 }
+type ReplayMonitor struct {
+	endNanos atomic.Int64
+
+	mutex sync.Mutex
+	// queuedBytes sums what the replicas have reported in the tick period at periodIndex, and previousBytes in the one before.
+	periodIndex                int64
+	queuedBytes, previousBytes int
+}
+
+// addQueuedBytes takes a replica's share once in each tick, or 0, and returns the node's sum.
+func (m *ReplayMonitor) addQueuedBytes(byteCount int, now time.Duration) int {
+	if m == nil {
+		return 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if periodIndex := int64(now / tickPeriod); periodIndex > m.periodIndex {
+		if m.previousBytes = m.queuedBytes; periodIndex > m.periodIndex+1 {
+			m.previousBytes = 0
+		}
+		m.periodIndex, m.queuedBytes = periodIndex, 0
+	}
+	m.queuedBytes += byteCount
+	return max(m.queuedBytes, m.previousBytes)
+}
 
 func (m *ReplayMonitor) isReplaying(now time.Duration) bool {
 	return m != nil && int64(now) < m.endNanos.Load()
@@ -43,8 +70,12 @@ type replayState struct {
 
 // mustHoldAck is false for an index that a commit may await.
 func (r *Replica) mustHoldAck(m *member, index uint64) bool {
-	return index < m.transfers.replay.leaderCommitIndex && index > r.applied.Index &&
-		r.config.Log.ExceedsBytes(r.applied.Index, index, maxUnappliedChunks*r.config.SnapshotChunkBytes)
+	log, chunkBytes := r.config.Log, r.config.SnapshotChunkBytes
+	if index >= m.transfers.replay.leaderCommitIndex || index <= r.applied.Index || !log.ExceedsBytes(r.applied.Index, index, chunkBytes) {
+		return false
+	}
+	return r.config.ReplayMonitor.addQueuedBytes(0, r.config.RaftLoop.GetElapsed()) > maxNodeUnappliedChunks*chunkBytes ||
+		log.ExceedsBytes(r.applied.Index, index, maxUnappliedChunks*chunkBytes)
 }
 
 // holdAck reports whether it has kept message for releaseHeldAck.
@@ -67,12 +98,15 @@ func (r *Replica) releaseHeldAck(m *member) {
 	}
 }
 
-// tickReplay ignores a replica that makes no progress, since that takes no processor.
+// tickReplay counts no replica as replaying that makes no progress, since that takes no processor.
 func (r *Replica) tickReplay(m *member) {
 	s := &m.transfers.replay
 	oldest := &s.commitIndexes[r.health.GetTickCount()%replayLagTicks]
 	if monitor := r.config.ReplayMonitor; monitor != nil && s.appliedIndex < r.applied.Index && r.applied.Index < *oldest {
 		monitor.endNanos.Store(int64(r.config.RaftLoop.GetElapsed() + replayHoldPeriod))
+	}
+	if r.dispatches.byteCount > 0 {
+		r.config.ReplayMonitor.addQueuedBytes(r.dispatches.byteCount, r.config.RaftLoop.GetElapsed())
 	}
 	*oldest, s.appliedIndex = s.leaderCommitIndex, r.applied.Index
 }
