@@ -404,7 +404,7 @@ func (p *planner) isDue(id uint32, target []uint32, report *GroupReport, reason 
 	default:
 		node := FindNode(p.topology, id)
 		for zone, minCount := range p.minReplicaCounts {
-			if p.replicaCounts[id] > minCount+1 && p.zoneRanks[zone] <= node.GetLeaderRank() {
+			if p.replicaCounts[id] > minCount+1 && (p.zoneRanks[zone] <= node.GetLeaderRank() || p.countByZone(target)[zone] == 0) {
 				return !node.GetReceivedLoad()
 			}
 		}

@@ -24,10 +24,14 @@ func (p *planner) planQuorumMove(index int) {
 		source.DataBytes == 0 || source.DataBytes/uint64(max(len(source.Replicas), 1)) > maxQuorumMoveBytes {
 		return
 	}
-	// Of the worst rank, the node with the most replicas gives one up.
+	// Of the worst rank, the node with the most replicas gives one up. No zone loses its last.
 	var from *wire.TopologyNode
+	zoneCounts := p.countByZone(placement.Target)
 	for _, id := range placement.Target[1:] {
 		node := FindNode(p.topology, id)
+		if zoneCounts[node.Zone] == 1 {
+			continue
+		}
 		if from == nil || node.LeaderRank > from.LeaderRank || node.LeaderRank == from.LeaderRank && p.replicaCounts[id] > p.replicaCounts[from.Id] {
 			from = node
 		}
@@ -55,17 +59,37 @@ func (p *planner) hasRoomAtBetterRank(target []uint32, rank uint32) bool {
 	return false
 }
 
-// chooseRankedDestination is chooseDestination for a voter, among the nodes whose rank is no worse. A move that is not for
-// ReasonBalance takes any other node if none of those keeps the zone limit.
+// chooseRankedDestination is chooseDestination for a voter, among the nodes that pass keepsSpares.
+// A move that is not for ReasonBalance takes any other node if none of those keeps the zone limit.
 func (p *planner) chooseRankedDestination(index int, from uint32, reason Reason) (chosen *wire.TopologyNode, excess int) {
-	mayTakeVote, rank := p.mayTakeVote(ListTargetVoters(p.topology.Groups[index]), from), p.getLeaderRank(from)
-	if !p.Zones.isLost(p.getZone(from)) {
+	placement := p.topology.Groups[index]
+	mayTakeVote := p.mayTakeVote(ListTargetVoters(placement), from)
+	if p.hasRanks() && !p.Zones.isLost(p.getZone(from)) {
+		source, zoneCounts := FindNode(p.topology, from), p.countByZone(placement.Target)
 		chosen, excess = p.chooseDestination(index, from, maxHealingShare, func(node *wire.TopologyNode) bool {
-			return mayTakeVote(node) && (node.LeaderRank == rank || node.LeaderRank < rank && p.areRanksSettled())
+			return mayTakeVote(node) && p.keepsSpares(zoneCounts, source, node)
 		})
 		if reason == ReasonBalance || chosen != nil && excess == 0 {
 			return chosen, excess
 		}
 	}
 	return p.chooseDestination(index, from, maxHealingShare, mayTakeVote)
+}
+
+// keepsSpares reports whether a move leaves a group in as many zones, and takes no zone's further replica to a worse rank
+// unless that adds a zone. Moves by count and for ReasonQuorum therefore never undo each other.
+func (p *planner) keepsSpares(zoneCounts map[string]int, from, to *wire.TopologyNode) bool {
+	if to.Zone == from.Zone || zoneCounts[to.Zone] == 0 {
+		return true
+	}
+	return zoneCounts[from.Zone] > 1 && (to.LeaderRank == from.LeaderRank || to.LeaderRank < from.LeaderRank && p.areRanksSettled())
+}
+
+func (p *planner) hasRanks() bool {
+	for _, rank := range p.zoneRanks {
+		if rank > 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -8,7 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/placement"
 )
 
 // newSizedRegionCluster has replicas of replicaBytes, and the zones' ranks in the order of the returned names.
@@ -65,4 +69,43 @@ func TestZoneThatIsSlowForAWhileKeepsItsReplicas(t *testing.T) {
 	reportRoundTrips(c, zones, []time.Duration{225, 245, 65}...)
 	require.Empty(t, c.planRankedRounds(2*settleRoundCount))
 	require.Equal(t, zones[1:2], ListLeaderZones(c.Topology))
+}
+
+func TestFurtherZonesKeepTheirReplicas(t *testing.T) {
+	for _, replicaCount := range []int{3, 5, 7} {
+		for nodeCount := max(replicaCount, 4); nodeCount <= 16; nodeCount++ {
+			for zoneCount := 3; zoneCount <= min(nodeCount, 6); zoneCount++ {
+				cluster := &config.Cluster{Placement: placement.Table{PartitionCount: 16}}
+				for index := range nodeCount {
+					cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), Zone: fmt.Sprint(index % zoneCount)})
+				}
+				PlaceReplicas(cluster, replicaCount, replicaCount)
+				c := &loadedCluster{
+					testCluster: &testCluster{Topology: ConvertConfig(cluster), t: t, zones: NewZoneHistory(testDeadRounds), capacities: Capacities{}},
+					distances:   &Distances{hasFirstRanks: true},
+				}
+				for index, node := range c.Nodes {
+					node.LeaderRank = uint32(index % zoneCount)
+					c.capacities.RecordReport(node.Id, LoadReport{DataBytes: 1, FreeBytes: 1 << 40})
+				}
+				c.planRankedRounds(30)
+				name := fmt.Sprintf("%d replicas on %d nodes in %d zones", replicaCount, nodeCount, zoneCount)
+				require.Empty(t, c.planRankedRounds(3), name)
+				counter := newPlacer(c.Topology, acceptAnyNode)
+				for index, replicas := range cluster.PartitionReplicas {
+					require.GreaterOrEqual(t, len(counter.countByZone(c.Groups[index].Target)), len(counter.countByZone(EncodeNodeIDs(replicas))), name)
+				}
+			}
+		}
+	}
+}
+
+func TestAddedZoneOfTheWorstRankReceivesItsShare(t *testing.T) {
+	c, _ := newSizedRegionCluster(t, 1<<20)
+	c.planRankedRounds(4 * settleRoundCount)
+	require.NoError(t, ChangeNode(c.Topology, &wire.TopologyNode{Id: 16, Url: "16", Zone: "added"}))
+	FindNode(c.Topology, 16).LeaderRank = 3
+	c.planRankedRounds(4 * settleRoundCount)
+	require.GreaterOrEqual(t, CountReplicas(c.Topology, 16), 12)
+	require.Empty(t, c.planRankedRounds(3))
 }
