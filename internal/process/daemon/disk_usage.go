@@ -18,7 +18,8 @@ type diskUsage struct {
 }
 
 // newDiskUsageReader returns node.Config.ReadDiskUsage. It returns the last measurement, so that a slow disk blocks no loop.
-func newDiskUsageReader(directory string) func() (dataBytes, freeBytes uint64) {
+// The retained logs count as free, since they give way to a lost region's replicas.
+func newDiskUsageReader(directory string, getRetainedBytes func() uint64) func() (dataBytes, freeBytes uint64) {
 	var last atomic.Pointer[diskUsage]
 	var isMeasuring atomic.Bool
 	last.Store(&diskUsage{})
@@ -27,7 +28,11 @@ func newDiskUsageReader(directory string) func() (dataBytes, freeBytes uint64) {
 		if time.Since(usage.time) > diskUsageInterval && !isMeasuring.Swap(true) {
 			go func() {
 				defer isMeasuring.Store(false)
-				last.Store(measureDiskUsage(directory))
+				measured := measureDiskUsage(directory)
+				if retainedBytes := getRetainedBytes(); retainedBytes < measured.dataBytes {
+					measured.dataBytes, measured.freeBytes = measured.dataBytes-retainedBytes, measured.freeBytes+retainedBytes
+				}
+				last.Store(measured)
 			}()
 		}
 		return usage.dataBytes, usage.freeBytes

@@ -62,6 +62,14 @@ func (l *Log) GetRetainedBytes(index uint64) (byteCount uint64) {
 	return l.retained.sumBytesAfter(index)
 }
 
+// SumRetainedLogBytes returns Statistics.RetainedLogBytes.
+func (s *Store) SumRetainedLogBytes() (byteCount uint64) {
+	for _, g := range s.listGroups() {
+		byteCount += g.log.GetRetainedBytes(0)
+	}
+	return byteCount
+}
+
 func (r *retainedLog) sumBytesAfter(index uint64) (byteCount uint64) {
 	for fileIndex := len(r.files) - 1; fileIndex >= 0 && r.getFileEnd(fileIndex) > index; fileIndex-- {
 		byteCount += r.files[fileIndex].byteCount

@@ -160,12 +160,8 @@ func (s *Store) GetWriteDelay() time.Duration { return s.wal.GetWriteDelay() }
 // GetStatistics returns the Store's counters and sizes.
 func (s *Store) GetStatistics() Statistics {
 	logBytes, _ := s.wal.GetExtent()
-	var retainedLogBytes uint64
-	for _, g := range s.listGroups() {
-		retainedLogBytes += g.log.GetRetainedBytes(0)
-	}
 	return Statistics{
-		RetainedLogBytes:        retainedLogBytes,
+		RetainedLogBytes:        s.SumRetainedLogBytes(),
 		Statistics:              s.wal.GetStatistics(),
 		LogBytes:                logBytes,
 		FilterBytes:             uint64(s.filterBytes.Load()),
