@@ -51,6 +51,9 @@ A transaction holds its home for two round trips, which is necessary. A command 
 
 With entries of 25 ms, one at a time, the waiter's receipt followed the holder's by 50 to 59 ms, and now by 25 ms, which is the one entry. A pipelined log gains less: a tick, and what the first two rows cost.
 
+**On real processes the gain is within the spread.** Six nodes in three emulated regions, on a busy machine, had 500 commands a second on only 64 members, for 15 s, alternately.
+The single p99 was 103, 75 and 80 ms before (`3a00f26b`), and 77, 76 and 83 after. Three round trips of 25 ms are the limit there: the holder's two, and the waiter's own.
+
 The backoff after a remote conflict stays. It begins at 4 ms, beside a try of over two round trips, and a younger attempt that waited could close a cycle.
 
 ## What failed
