@@ -11,8 +11,8 @@ import (
 // Conflicts between attempts are resolved by their priority, as package holds describes.
 
 const (
-	// A request is as old as its wait: that in its Item, or its SendWait. Its ID makes it at most MaxIDAgeNanos old,
-	// so that neither a backlog of sends nor a client with a slow clock outranks the others for longer.
+	// MaxIDAgeNanos bounds the age that its ID gives a request, so that neither a backlog of sends nor a client with a
+	// slow clock outranks the others for longer. Beyond that, it is as old as the wait in its Item, or as its SendWait.
 	// Below protocol 5, only a query has a wait, and a client's command is as old as its ID.
 	MaxIDAgeNanos = 250 * state.NanosPerMillisecond
 	idStampBytes  = 6

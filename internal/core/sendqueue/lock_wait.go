@@ -59,7 +59,7 @@ func (q *Queue) claimWait(send *corepb.Send, conflictKey string) *corepb.SendWai
 			wait = waits[index]
 		case index < 0 && len(waits) < maxSendWaitCount:
 			wait = &corepb.SendWait{ConflictKey: []byte(conflictKey), StartUnixNanos: q.metadata.LogUnixNanos}
-			q.metadata.SendWaits = append(waits, wait)
+			q.metadata.SendWaits = append(q.metadata.SendWaits, wait)
 		default:
 			return nil
 		}
@@ -85,8 +85,8 @@ func (q *Queue) releaseEntities(sendID []byte) {
 func (q *Queue) AwaitUnlock(send *corepb.Send, entity string, minDelayNanos int64) {
 	q.PostponeSend(send, minDelayNanos, MaxConflictDelayNanos)
 	if wait := q.claimWait(send, entity); wait != nil {
-		earlier := slices.DeleteFunc(wait.Entities, func(other string) bool { return other == entity })
-		wait.Entities = append(earlier[max(len(earlier)+1-maxAwaitedEntityCount, 0):], strings.Clone(entity))
+		wait.Entities = append(slices.DeleteFunc(wait.Entities, func(other string) bool { return other == entity }), strings.Clone(entity))
+		wait.Entities = wait.Entities[max(len(wait.Entities)-maxAwaitedEntityCount, 0):]
 		s := openSubqueue(q.metadata.Sends, send)
 		wait.QueueKey = s.makeKey(s.Generation, send.DueUnixNanos, send.Command.Id)
 	}
