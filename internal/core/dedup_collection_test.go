@@ -87,3 +87,30 @@ func TestCollectionReadsNoRecordAndItsCountIsAnUpperBound(t *testing.T) {
 	require.Empty(t, readPairs(partition.store, state.DedupPrefix, state.DedupPrefix+1))
 	require.Empty(t, readPairs(partition.store, state.DedupPeriodPrefix, state.DedupPeriodPrefix+1))
 }
+
+func TestLongRetentionIsCollectedInSmallStepsWithFewPeriods(t *testing.T) {
+	const longRetention, stepDuration, stepCount = 1024 * time.Minute, 5 * time.Second, 60
+	for protocolVersion, expectedMaxCount := range map[uint32]int{version.Fourth: 12, version.Fifth: 1} {
+		c := newTestClusterAtVersion(t, protocolVersion, 0)
+		c.dedupRetention = longRetention
+		partition := c.partitions[0]
+		countKeys := func(prefix byte) int { return len(readPairs(partition.store, prefix, prefix+1)) }
+		for range stepCount {
+			c.advanceTime(stepDuration)
+			c.submit(c.newCommand("add:a/1:a", "a/1"))
+		}
+		require.LessOrEqual(t, countKeys(state.DedupPeriodPrefix), 6)
+		c.advanceTime(longRetention - 2*stepCount*stepDuration)
+		maxDeletedCount := 0
+		for range 3 * stepCount {
+			previousCount := countKeys(state.DedupPrefix)
+			c.advanceTime(stepDuration)
+			c.applyItems(0)
+			maxDeletedCount = max(maxDeletedCount, previousCount-countKeys(state.DedupPrefix))
+			require.GreaterOrEqual(t, int(partition.GetStatus().DedupRecordCount), countKeys(state.DedupPrefix))
+		}
+		require.Equal(t, expectedMaxCount, maxDeletedCount)
+		require.False(t, partition.dedup.HasDedupRecords())
+		require.Zero(t, countKeys(state.DedupPrefix)+countKeys(state.DedupPeriodPrefix))
+	}
+}

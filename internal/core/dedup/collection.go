@@ -1,8 +1,8 @@
 package dedup
 
 // One range deletion removes the expired dedup records of an interval, whatever their number. Nothing else reads or
-// adds a record below the floor. Metadata.dedup_record_count falls when all the records of a period, those added
-// between two collections, have expired. So it may be too high by about two periods, but no old record is read for it.
+// adds a record below the floor. Metadata.dedup_record_count falls when all the records of a period, those stamped
+// within one collection interval, have expired. So it may be too high by about two periods, but no old record is read for it.
 // Below protocol 4 it is exact, and a collection reads every record that it deletes, over several entries.
 
 import (
@@ -20,6 +20,8 @@ const (
 	// minCollectionNanos, between two deletions of dedup records.
 	collectionsPerRetention = 1024
 	minCollectionNanos      = 1000 * state.NanosPerMillisecond
+	// A checkpoint reads the records that it deletes, so version.FrequentCollection gives each only those of its own time.
+	maxCollectionNanos = 5000 * state.NanosPerMillisecond
 	// An entry counts several times the records that a full one adds, so that a collection ends before the next is due.
 	maxCountedRecordsPerEntry = 1024
 	maxCountedBytesPerEntry   = 4 << 20
@@ -27,7 +29,7 @@ const (
 
 var stepCollect = probe.NewStep("core.collect_dedup_records")
 
-// GetCollectionIntervalNanos returns how far the floor rises between two deletions.
+// GetCollectionIntervalNanos returns the length of a period, and how far the floor of an idle partition rises between two deletions.
 func GetCollectionIntervalNanos(retentionNanos int64) int64 {
 	return max(retentionNanos/collectionsPerRetention, minCollectionNanos)
 }
@@ -52,11 +54,15 @@ func (d *Table) collectDedupRecords(retentionNanos int64) {
 	}
 	collection := metadata.DedupCollection
 	if collection == nil {
-		if metadata.FloorUnixNanos-metadata.CollectedUnixNanos < GetCollectionIntervalNanos(retentionNanos) {
+		intervalNanos, roundingNanos := GetCollectionIntervalNanos(retentionNanos), int64(1)
+		if intervalNanos > maxCollectionNanos && version.FrequentCollection.AppliesAt(metadata.Version) {
+			intervalNanos, roundingNanos = maxCollectionNanos, intervalNanos
+		}
+		if metadata.FloorUnixNanos-metadata.CollectedUnixNanos < intervalNanos {
 			return
 		}
 		if hasPeriods {
-			d.collectPeriods()
+			d.collectPeriods(roundingNanos)
 			return
 		}
 		collection = &corepb.DedupCollection{
@@ -87,8 +93,9 @@ func makePeriodKey(unixNanos int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{state.DedupPeriodPrefix}, uint64(unixNanos/state.NanosPerMillisecond))
 }
 
-// collectPeriods ends the current period, and deletes the records and the periods below the floor.
-func (d *Table) collectPeriods() {
+// collectPeriods adds the new records to their period, which ends at a multiple of roundingNanos.
+// It deletes the records and the periods below the floor.
+func (d *Table) collectPeriods(roundingNanos int64) {
 	metadata := d.metadata
 	startUnixNanos, endUnixNanos := metadata.CollectedUnixNanos, metadata.FloorUnixNanos
 	if metadata.CollectedUnixNanos = endUnixNanos; metadata.DedupRecordCount == 0 {
@@ -96,7 +103,7 @@ func (d *Table) collectPeriods() {
 	}
 	if addedCount := metadata.DedupRecordCount - metadata.PeriodDedupRecordCount; addedCount > 0 {
 		// A period of late IDs only has the key of the one before.
-		key := makePeriodKey(metadata.NewestDedupUnixNanos)
+		key := makePeriodKey((metadata.NewestDedupUnixNanos + roundingNanos - 1) / roundingNanos * roundingNanos)
 		storedCount, _ := binary.Uvarint(d.store.Get(key))
 		d.store.Set(key, binary.AppendUvarint(nil, storedCount+addedCount))
 	}
