@@ -105,7 +105,6 @@ func (h *history) addBlocks(w *historyWriter, maxBytes uint64) func(disk.Batch) 
 		w.discardBlocks()
 	}
 	return func(batch disk.Batch) {
-		// A range deletion here would make package pointread pass the reads of all the table's rows to Pebble.
 		for number := previous.firstBlock; number < h.firstBlock; number++ {
 			batch.Delete(w.prefix.encodeBlockKey(w.tag, number))
 		}

@@ -107,6 +107,7 @@ func (p *parallelReads) getValue(key []byte, hash uint64) (value []byte, isFound
 
 // cancelParallelReads drops the results, and the reads that have not begun.
 func (s *State) cancelParallelReads() {
+	s.recentReads.clearReads()
 	if p := s.parallelReads; p != nil {
 		p.nextIndex.Store(int64(len(p.reads)))
 		s.parallelReads = nil

@@ -57,7 +57,7 @@ func (s *State) NewMarkedSnapshot(marks Marks) (*Snapshot, error) {
 		return nil, fmt.Errorf("group %d: cannot take a snapshot before FinishEntry", s.id)
 	}
 	if s.hasUnfrozenEntries() {
-		s.commitInBackground()
+		s.hasRecentSnapshot = s.beginCheckpoint() // Its reader writes it if the commit loop is behind.
 	}
 	if err := s.Err(); err != nil {
 		return nil, err

@@ -29,6 +29,8 @@ type State struct {
 	frozenMarker stateMarker
 	// keptIntervalCount counts the periods of Limits.DirtyInterval at whose end the dirty rows were too few to be written.
 	keptIntervalCount int
+	// hasRecentSnapshot is true if a snapshot has begun a checkpoint in the current period.
+	hasRecentSnapshot bool
 	// reportedDirtyBytes is this state's part of Store.dirtyBytes.
 	reportedDirtyBytes int
 	engineKey          []byte
@@ -41,6 +43,7 @@ type State struct {
 	// parallelReads is nil, or belongs to the last PrefetchKeys. uncachedIndexes is that method's buffer.
 	parallelReads   *parallelReads
 	uncachedIndexes []int
+	recentReads     recentReads
 	// deferredFlushes wait for the current entry to finish.
 	deferredFlushes []func()
 

@@ -86,6 +86,9 @@ func (s *State) readEngineRow(key []byte, hash uint64) []byte {
 	if value != nil && kv.IsRecordKey(key) || s.store.missHistory.recordMiss(hash) {
 		s.rows.Load(key, hash, value)
 	}
+	if len(value) <= maxRecentValueBytes {
+		s.recentReads.addRead(s.copyValue(key), hash, s.copyValue(value))
+	}
 	return value
 }
 
@@ -114,6 +117,7 @@ func (s *State) Set(key, value []byte) {
 	if s.noteWrite(); segment.MayOwnKey(key) {
 		s.segments.Set(key, value)
 	} else {
+		s.recentReads.prepareWrite(s.rows, key, value)
 		s.rows.Set(key, value)
 	}
 }

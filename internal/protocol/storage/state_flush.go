@@ -153,24 +153,39 @@ func (s *State) writeOldRows() {
 	s.segments.ReleaseMemory()
 	switch size := s.countDirtyBytes(); {
 	case !s.hasUnfrozenEntries():
+	case s.hasRecentSnapshot: // A degraded group takes one in each period, which would wait for this checkpoint.
+	case s.isCommitLoopBehind(): // No limit requires this checkpoint yet.
 	case size >= minKeptDirtyBytes && size < maxKeptDirtyBytes && s.keptIntervalCount < maxKeptIntervals:
 		s.keptIntervalCount++
 	case !s.isInEntry && s.frozen == nil:
-		s.commitInBackground()
+		s.beginCheckpoint()
 	}
+	s.hasRecentSnapshot = false
 }
 
-// commitInBackground sorts and writes the dirty rows off the apply loop, unless Limits.NodeDirtyBytes already wait there.
+// commitInBackground is beginCheckpoint, unless Limits.NodeDirtyBytes already wait for the commit loop.
 func (s *State) commitInBackground() {
-	if !s.freezeDirty() {
-		return
-	}
-	isCommitLoopBehind := s.store.frozenBytes.Load()-int64(s.frozen.rows.CountBytes()) >= int64(s.store.limits.NodeDirtyBytes)
-	s.store.commitLoop.Post(s.commitFrozen)
-	if isCommitLoopBehind {
+	if s.beginCheckpoint() && s.isCommitLoopBehind() {
 		s.commitAll()
 		s.rows.EvictRows()
 	}
+}
+
+// beginCheckpoint sorts and writes the dirty rows off the apply loop.
+func (s *State) beginCheckpoint() (hasBegun bool) {
+	if hasBegun = s.freezeDirty(); hasBegun {
+		s.store.commitLoop.Post(s.commitFrozen)
+	}
+	return hasBegun
+}
+
+// isCommitLoopBehind reports whether the running checkpoints of the other groups have Limits.NodeDirtyBytes.
+func (s *State) isCommitLoopBehind() bool {
+	otherBytes := s.store.frozenBytes.Load()
+	if s.frozen != nil {
+		otherBytes -= int64(s.frozen.rows.CountBytes())
+	}
+	return otherBytes >= int64(s.store.limits.NodeDirtyBytes)
 }
 
 // setFrozen replaces the running checkpoint, and its part of Store.frozenBytes. next may be nil.

@@ -36,3 +36,33 @@ func TestFlushForTheLogWritesNothingOnTheApplyLoop(t *testing.T) {
 	require.True(t, f.scheduler.RunUntil(f.limits.DirtyInterval/4, func() bool { return !state.attachment.isFlushForced.Load() }))
 	require.EqualValues(t, 1, state.GetDurableIndex())
 }
+
+func TestPeriodicCheckpointWaitsWhileTheCommitLoopIsBehind(t *testing.T) {
+	f, _, state := openSimulatedGroup(t)
+	otherBytes := int64(f.store.limits.NodeDirtyBytes)
+	f.store.frozenBytes.Add(otherBytes)
+	setRows(state, 1, Position{1, 1})
+	f.scheduler.RunFor(5 * f.store.limits.DirtyInterval)
+	require.Zero(t, state.frozenMarker.applied.Index)
+	f.store.frozenBytes.Add(-otherBytes)
+	require.True(t, f.scheduler.RunUntil(time.Minute, func() bool { return state.GetDurableIndex() == 1 }))
+}
+
+func TestSnapshotWritesNothingOnTheApplyLoopAndReplacesThePeriodicCheckpoint(t *testing.T) {
+	f, _, state := openSimulatedGroup(t)
+	setRows(state, 1, Position{1, 1})
+	otherBytes := int64(f.store.limits.NodeDirtyBytes)
+	f.store.frozenBytes.Add(otherBytes)
+	snapshot, err := state.NewSnapshot()
+	require.NoError(t, err)
+	defer snapshot.Close()
+	require.Zero(t, state.getCommittedMarker().applied.Index)
+
+	f.store.frozenBytes.Add(-otherBytes)
+	require.NoError(t, snapshot.openView())
+	setRows(state, 1, Position{2, 1})
+	for _, expectedIndex := range []uint64{1, 2} {
+		state.writeOldRows()
+		require.Equal(t, expectedIndex, state.frozenMarker.applied.Index)
+	}
+}

@@ -39,6 +39,16 @@ func (t *Table) copyPreviousValue(r *row) previousValue {
 	return previousValue{uint32(len(*values)) - r.valueLength, r.valueLength}
 }
 
+// LoadPreviousValue precedes a Set of valueBytes to key, which can then copy previous. That is what the engine had when Get
+// left key undecided, since the last BeginCheckpoint. It becomes a clean row, so it outlasts UndoEntries.
+func (t *Table) LoadPreviousValue(key []byte, hash uint64, previous []byte, valueBytes int) {
+	if free, r := t.findRow(key, hash); r == nil && len(previous) <= maxCopiedValueBytes {
+		r, address := t.arena.allocateRow(selectQueue(key), key, previous, max(len(previous), valueBytes), t.nextSequence)
+		r.sequence = t.getCleanSequence()
+		t.index.fillSlot(free, hash, address)
+	}
+}
+
 func (s *writeSet) releasePreviousValues() {
 	if values := s.previousValues; values != nil {
 		*values, s.previousValues = (*values)[:0], nil

@@ -159,11 +159,7 @@ func (t *Table) Set(key, value []byte) {
 	}
 	found, r := t.findRow(key, hash)
 	if r == nil {
-		queue := recentQueue
-		if kv.IsRecordKey(key) {
-			queue = hotQueue
-		}
-		r, address := t.addRow(found, hash, queue, key, value)
+		r, address := t.addRow(found, hash, selectQueue(key), key, value)
 		origin := uint8(flagInserted)
 		if t.filter.IsKnownAbsent(key, hash) && GetKeyClass(key) != kv.LedgerPrefix {
 			origin |= flagNew
@@ -192,6 +188,13 @@ func (t *Table) Set(key, value []byte) {
 		r, t.dirty.byteCount = moved, t.dirty.byteCount+moved.getSize()
 	}
 	t.noteDeletion(r, hash)
+}
+
+func selectQueue(key []byte) queueID {
+	if kv.IsRecordKey(key) {
+		return hotQueue
+	}
+	return recentQueue
 }
 
 // noteDeletion asks the Filter only about the inserted rows that are deleted, which spares the others a cache miss.

@@ -240,6 +240,17 @@ func TestTableMayBeginAtEndOfRangeDeletion(t *testing.T) {
 	f.requireValue(1, "value")
 }
 
+func TestKeysBetweenTheRangeDeletionsOfATableAreDecided(t *testing.T) {
+	f := newFixture(t, vfs.NewMem(), disableCompactions, func(options *pebble.Options) { options.FlushSplitBytes = 1 << 30 })
+	f.ingestChange(change{rows: map[int][]byte{1: []byte("first"), 50: []byte("kept"), 101: []byte("last")}})
+	f.commitChange(change{deletedStart: 0, deletedEnd: 2})
+	f.commitChange(change{deletedStart: 100, deletedEnd: 102})
+	require.NoError(t, f.RunFlush(f.db.Flush))
+	f.requireValue(50, "kept")
+	f.requireUndecided(1)
+	f.requireUndecided(101)
+}
+
 func disableCompactions(options *pebble.Options) { options.DisableAutomaticCompactions = true }
 
 func TestWriteDuringFlushStaysUnflushed(t *testing.T) {

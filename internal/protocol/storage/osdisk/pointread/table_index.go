@@ -33,15 +33,18 @@ type tableIndex struct {
 	isClosed     bool
 	file         vfs.File
 	checksumType block.ChecksumType
-	// deletedKeys contains the table's range deletions.
-	deletedKeys KeyRange
-	filter      tableFilter
-	indexBlocks []indexBlock
-	sizeBytes   int64
+	// deletedRanges are the table's range deletions with their ends, in ascending order.
+	deletedRanges []KeyRange
+	filter        tableFilter
+	indexBlocks   []indexBlock
+	sizeBytes     int64
 }
 
 // indexBlockBytes estimates the memory of an indexBlock beyond its key and data.
 const indexBlockBytes = 72
+
+// deletedRangeBytes is the memory of a KeyRange beyond its keys.
+const deletedRangeBytes = 48
 
 type indexBlock struct {
 	lastKey []byte
@@ -120,7 +123,7 @@ func (r *blockReader) openIndexBlock(index *tableIndex, selected *indexBlock) er
 
 // findRecord searches for the table's latest record of key, and returns a copy of its value.
 func (x *tableIndex) findRecord(key []byte, hash uint32) ([]byte, searchResult) {
-	if x.file == nil || x.deletedKeys.compareWithKey(key) == 0 {
+	if x.file == nil || x.hasDeletedRange(key) {
 		return nil, recordUnknown
 	}
 	if !x.mayContainHash(hash) {
@@ -141,6 +144,11 @@ func (x *tableIndex) findRecord(key []byte, hash uint32) ([]byte, searchResult) 
 		return nil, recordUnknown
 	}
 	return reader.findRecord(key)
+}
+
+func (x *tableIndex) hasDeletedRange(key []byte) bool {
+	_, isContained := slices.BinarySearchFunc(x.deletedRanges, key, func(deleted KeyRange, key []byte) int { return deleted.compareWithKey(key) })
+	return isContained
 }
 
 // findRecord searches the data block of r.iterator.
@@ -263,7 +271,11 @@ func (x *tableIndex) loadDeletedKeys(table *sstable.Reader) error {
 	defer iterator.Close()
 	span, err := iterator.First()
 	for ; span != nil; span, err = iterator.Next() {
-		x.deletedKeys.AddKeys(span.Start, span.End)
+		if count := len(x.deletedRanges); count == 0 || bytes.Compare(x.deletedRanges[count-1].last, span.Start) < 0 {
+			x.deletedRanges = append(x.deletedRanges, KeyRange{})
+			x.sizeBytes += int64(deletedRangeBytes + len(span.Start) + len(span.End))
+		}
+		x.deletedRanges[len(x.deletedRanges)-1].AddKeys(span.Start, span.End)
 	}
 	return err
 }
