@@ -28,7 +28,8 @@ func TestCommandsBegunDuringAColdStartRunOnce(t *testing.T) {
 	const commandsPerMillisecond, partitionCount = 2, 2
 	cluster := startLocalCluster(t, localcluster.Options{PartitionCount: partitionCount})
 	clientConfig := cluster.GetClusterFile().GetConfig()
-	clientConfig.RequestTimeout = waitTimeout
+	// The commands that begin after the start wait behind all those of the outage.
+	clientConfig.RequestTimeout, clientConfig.OverloadTimeout = waitTimeout, waitTimeout
 	sender, err := client.New(clientConfig)
 	require.NoError(t, err)
 	defer sender.Close()

@@ -176,6 +176,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [short-path](short-path.md): The short path for an entry, and where the milliseconds remain
 - [claim-tail](claim-tail.md): Which of a claim's milliseconds are waits by design (reverted)
 - [wake-ups](wake-ups.md): Wake-ups, and the cost outside the apply loop (partly reverted)
+- [background-tail](background-tail.md): The tail of dedup collection and of a drain
 - [background-pacing](background-pacing.md): Pacing background work for the node (partly reverted)
 
 ## Measurements

@@ -24,6 +24,12 @@ every call is released just before it, so ending those in a stream's queue would
 
 In the model of `client/fairness_test.go`, at 120% and 300% of the capacity, every refusal comes within 1.002 s and the goodput is 99.5% or more.
 
+| Real processes, on a busy machine | Before | After |
+|---|---|---|
+| Receipts of 400 from an idle partition, beside an overloaded one | 82 to 99 | 400 |
+
+The timeout and the deletion of the order were measured only together.
+
 ## What remains
 
 - An overloaded partition's receipts take about 1 s, since its calls leave oldest first.

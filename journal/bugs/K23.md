@@ -27,3 +27,5 @@ Those fit the shortage of cores, as does the longest restart of 57 s, during whi
 The cause of the original stall stays unknown. The journal suspected a stalled disk, and [such a stall](stuck_disk_stops_all_payouts.md) has been reproduced and fixed since.
 
 Two other stalls with the same symptom have been fixed since: [congestion collapse](payouts_lag_after_cold_start.md), and a [hold that began again with each leader](leader_changes_restart_hold.md). Without that run's logs, neither is shown to be the cause.
+
+A drain did [stall apply loops for seconds](../background-tail.md) while they wrote checkpoints. That kept the backlog falling, so it does not explain two minutes either.

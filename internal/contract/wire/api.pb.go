@@ -1188,7 +1188,7 @@ type Response struct {
 	LeaderNode uint32 `protobuf:"varint,10,opt,name=leader_node,json=leaderNode,proto3" json:"leader_node,omitempty"`
 	// With CODE_OVERLOADED: any request of this priority would have been refused, whatever its entities.
 	AtCapacity bool `protobuf:"varint,11,opt,name=at_capacity,json=atCapacity,proto3" json:"at_capacity,omitempty"`
-	// With at_capacity: how long the requests that wait are expected to take.
+	// With CODE_OVERLOADED for excess load, and not for an outage: how long the requests that wait are expected to take.
 	RetryDelayMillis uint32 `protobuf:"varint,60,opt,name=retry_delay_millis,json=retryDelayMillis,proto3" json:"retry_delay_millis,omitempty"`
 	// With CODE_UNAVAILABLE: the node's catalog lacks encoding_code_hash. The sender should reload its own.
 	IsEncodingUnknown bool `protobuf:"varint,61,opt,name=is_encoding_unknown,json=isEncodingUnknown,proto3" json:"is_encoding_unknown,omitempty"`

@@ -83,7 +83,7 @@ func (s Job) forEachAccount(ctx context.Context, visit func(ctx context.Context,
 }
 
 func submitToBilling(ctx context.Context, h *Harness, name, request string) error {
-	result, err := h.Client.Submit(ctx, client.Command{Module: billingModule, Name: name, Request: request})
+	result, err := h.submitUntilFinal(ctx, client.Command{ID: h.Client.NewCommandID(), Module: billingModule, Name: name, Request: request})
 	if err == nil && result.Rejection != nil {
 		return fmt.Errorf("%s was rejected with %s: %s", name, result.Rejection.Code, result.Rejection.Message)
 	}

@@ -284,7 +284,7 @@ func (r *restoreRun) startNodes(ctx context.Context) error {
 	}
 	r.client.Close()
 	file.TrustRoot = provision.GetTrustRootPath(r.original.Directory)
-	if r.client, err = client.New(file.GetConfig()); err != nil {
+	if r.client, err = localcluster.NewClient(file); err != nil {
 		return err
 	}
 	r.nodes = nil

@@ -10,7 +10,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
@@ -56,7 +55,7 @@ func (r *restoreRun) restartOriginal(ctx context.Context) error {
 			return err
 		}
 	}
-	oldClient, err := client.New(r.original.GetClusterFile().GetConfig())
+	oldClient, err := localcluster.NewClient(r.original.GetClusterFile())
 	if err != nil {
 		return err
 	}

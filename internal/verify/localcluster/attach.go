@@ -10,7 +10,7 @@ import (
 // Attach returns a view of a cluster that runs already, on any hosts. It owns
 // no process or file: its nodes have only a name and a URL, and Gateway is nil.
 func Attach(ctx context.Context, file *client.ClusterFile) (*Cluster, error) {
-	clusterClient, err := newClient(file)
+	clusterClient, err := NewClient(file)
 	if err != nil {
 		return nil, err
 	}
@@ -27,8 +27,8 @@ func Attach(ctx context.Context, file *client.ClusterFile) (*Cluster, error) {
 	return c, nil
 }
 
-// newClient waits out an overload, since a local cluster shares its machine with other work.
-func newClient(file *client.ClusterFile) (*client.Client, error) {
+// NewClient waits out an overload, since a local cluster shares its machine with other work.
+func NewClient(file *client.ClusterFile) (*client.Client, error) {
 	config := file.GetConfig()
 	config.OverloadTimeout = client.DefaultRequestTimeout
 	return client.New(config)

@@ -71,7 +71,7 @@ func (c *Cluster) ReplaceWithRestore(ctx context.Context, backupFlags []string) 
 	if _, err := c.loadNodeConfigs(directory); err != nil {
 		return err
 	}
-	restoredClient, err := newClient(c.GetClusterFile())
+	restoredClient, err := NewClient(c.GetClusterFile())
 	if err != nil {
 		return err
 	}
