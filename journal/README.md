@@ -168,6 +168,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [host-cost](host-cost.md): The cost of a claim outside the guest
 - [call-and-fee-cost](call-and-fee-cost.md): The cost of calls and of loaded fees (reverted)
 - [colocated-partitions](colocated-partitions.md): The cost of many partitions on one node (partly reverted)
+- [hot-partition](hot-partition.md): The hottest partition with a distant quorum: execution on append, the window and its capacity
 - [parallel-execution](parallel-execution.md): Parallel execution on a hot partition
 - [engine-budget](engine-budget.md): The rewritten engine against its budget, step by step
 - [engine-tuning](engine-tuning.md): Tuning the rewritten engine

@@ -27,6 +27,7 @@ concern the same hot provider.
 
 Speculation adds CPU time, which a node with evenly loaded partitions does not have to spare. A replica therefore gets
 its share of the node's items times the processors, at most 4 workers, and one for each 8 commands of an entry.
+It uses them only [while they are faster](hot-partition.md#3-workers).
 
 ## Gain
 

@@ -40,6 +40,18 @@ In the model, the slowest request fell from 2.47 s to 0.87 s, so the expected fa
 With a minimum of 1,024, three later runs with 8 partitions had 2,877, 3,943 and 2,317. That window also refused 198 requests in `TestNothingIsRefusedBelowCapacity`.
 It was reverted: it would have removed the test and left the bug, and it refuses a burst that an idle node could serve.
 
+**Fourth attempt,** not committed. The requests that may always wait shrank with the square of the entries' latency, or the age of the oldest entry in flight counted as that latency.
+`quorate bench --nodes 3 --replicas 3 --partitions 64 --rate 45000 --duration 3s --warmup 1s --members 20000 --providers 4000 --payouts bulk` ran on four cores of a busy machine, and served a third of that rate:
+
+| Variant | `outcome_unknown` in alternating runs | The model |
+|---|---|---|
+| Neither | 1,065; 2,522; 2,167 | |
+| The square | 1,268; 577; 807 | Still fails |
+| The age | 785; 4,802; 3,448 | Refuses 102 requests below capacity |
+| Both | 4,042; 1,048; 920 | Refuses 946 |
+
+The ranges overlap, so none stayed. [One overloaded partition](../hot-partition.md#beyond-capacity) had no such outcome.
+
 **No rule removes them all.** A leader must propose some command. Its node may then get no CPU time until the answer is due, and the command may still commit, so a refusal would be false.
 
 **Test.** `TestSuddenOverloadOfManyPartitionsIsRefusedBeforeTheTimeout` is the expected failure.
