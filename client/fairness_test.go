@@ -111,7 +111,7 @@ func (m *modelCluster) runStep() {
 }
 
 // offerLoad offers rate commands a second, divided by weights, and waits for their ends. It returns the receipts a second during the load.
-func (m *modelCluster) offerLoad(t *testing.T, rate int, weights []int, duration, timeout time.Duration) (goodput int) {
+func (m *modelCluster) offerLoad(t *testing.T, rate int, weights []int, duration time.Duration) (goodput int) {
 	offeredCounts, weightSum, receiptCount := make([]int, len(weights)), 0, 0
 	for _, weight := range weights {
 		weightSum += weight
@@ -131,7 +131,7 @@ func (m *modelCluster) offerLoad(t *testing.T, rate int, weights []int, duration
 						m.maxErrorLatency = max(m.maxErrorLatency, time.Since(pending.startTime))
 					}
 				}
-				pending.start(t.Context(), timeout)
+				pending.start(t.Context(), DefaultRequestTimeout)
 			}
 		}
 	}
@@ -162,7 +162,7 @@ func TestLastingOverloadIsRefusedWithinTwoSecondsAndKeepsGoodput(t *testing.T) {
 		for _, loadPercent := range []int{120, 300} {
 			synctest.Test(t, func(t *testing.T) {
 				m := newModelCluster(t, len(weights), roundTrip)
-				goodput := m.offerLoad(t, modelCapacity*loadPercent/100, weights, 20*time.Second, DefaultRequestTimeout)
+				goodput := m.offerLoad(t, modelCapacity*loadPercent/100, weights, 20*time.Second)
 				p50, p99 := computePercentiles(m.partitions)
 				t.Logf("%d%%, %d partitions: p50 %v, p99 %v, %d receipts/s, errors %v within %v",
 					loadPercent, len(weights), p50, p99, goodput, m.errorCounts, m.maxErrorLatency)
@@ -180,9 +180,9 @@ func TestOverloadedPartitionDelaysNoPartitionWithSpareCapacity(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 65 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			alone, beside := newModelCluster(t, 4, roundTrip), newModelCluster(t, 4, roundTrip)
-			alone.offerLoad(t, modelCapacity/2, []int{0, 1, 1, 1}, 5*time.Second, DefaultRequestTimeout)
+			alone.offerLoad(t, modelCapacity/2, []int{0, 1, 1, 1}, 5*time.Second)
 			beside.partitions[0].processorIdleTime = new(time.Duration)
-			beside.offerLoad(t, 2*modelCapacity, []int{9, 1, 1, 1}, 5*time.Second, DefaultRequestTimeout)
+			beside.offerLoad(t, 2*modelCapacity, []int{9, 1, 1, 1}, 5*time.Second)
 			overloadedP50, _ := computePercentiles(beside.partitions[:1])
 			assert.GreaterOrEqual(t, overloadedP50, time.Second)
 			_, expectedP99 := computePercentiles(alone.partitions[1:])
@@ -198,9 +198,9 @@ func TestSlowPartitionWithSpareCapacityDoesNotWaitForAnOverloadedOne(t *testing.
 		const slowRoundTrip = 80 * time.Millisecond
 		m := newModelCluster(t, 2, 0)
 		m.partitions[0].processorIdleTime = new(time.Duration)
-		m.offerLoad(t, 100, []int{1, 1}, time.Second, DefaultRequestTimeout)
+		m.offerLoad(t, 100, []int{1, 1}, time.Second)
 		m.roundTrip = slowRoundTrip
-		m.offerLoad(t, 2*modelCapacity, []int{99, 1}, 5*time.Second, DefaultRequestTimeout)
+		m.offerLoad(t, 2*modelCapacity, []int{99, 1}, 5*time.Second)
 		_, p99 := computePercentiles(m.partitions[1:])
 		assert.Less(t, p99, 2*slowRoundTrip+10*modelStep)
 	})
@@ -211,7 +211,7 @@ func TestFailoverAtPeakOnlyDelaysCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModelCluster(t, 1, 25*time.Millisecond)
 		m.leaderStartTime = time.Second
-		m.offerLoad(t, modelCapacity*8/10, []int{1}, 10*time.Second, DefaultRequestTimeout)
+		m.offerLoad(t, modelCapacity*8/10, []int{1}, 10*time.Second)
 		assert.Empty(t, m.errorCounts)
 	})
 }
@@ -221,7 +221,7 @@ func TestCallsOfALongOutageOutlastTheOverloadTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModelCluster(t, 1, 25*time.Millisecond)
 		m.leaderStartTime = 10 * time.Second
-		m.offerLoad(t, modelCapacity/2, []int{1}, 9*time.Second, DefaultRequestTimeout)
+		m.offerLoad(t, modelCapacity/2, []int{1}, 9*time.Second)
 		assert.Empty(t, m.errorCounts)
 	})
 }
