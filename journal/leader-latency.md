@@ -39,3 +39,40 @@ The least delay of 3.5 s is compared with twice the mean of the others. One stal
 ## Placement by load
 
 The processor share still estimates where a load fits, which is why [it settles](load-placement.md#why-it-settles). It no longer starts a move: the source must have had a delay for the whole 15 s, and the move must save more of it than it adds in distance.
+
+Two further faults showed on 15 machines after a region's loss. The loss counted as a mass outage, which suspended all placement of leaders, so one node kept 21 of its 22 partitions' leaders at 88% busy.
+Leaders are now balanced and relieved once the zone is lost. The marks of relief in the lost zone also kept the leaders from returning, and the loss now clears them.
+
+## Spare replicas
+
+An even spread gives a third of the partitions one replica in the leaders' region, and another third one in the next region.
+
+| Option | Verdict |
+|---|---|
+| Mix the groups, so that no node is the only one of its region in all its groups | Evens the leaders out, and gives no partition a spare. |
+| Place 2, 2 and 1 at creation | The round trips are unknown then, and near zones should stay even. |
+| Move the replicas of every cluster | Copies two thirds of one replica of all data. |
+| **Move them once the zones are ranked, while they are small** | Chosen. 64 partitions on nine nodes took 42 moves and 7 s. |
+
+The best two regions then hold a fifth more replicas, and the third 40% fewer. The loss of either of the two leaves every partition a bare majority, instead of two thirds of them.
+
+The first version (`ee027e0d`) emptied the worst of four zones, which would have cost five zones their survival of two losses. The second let moves by count and moves for a spare undo each other for ever.
+No move between ranked zones now lowers a group's number of zones, and `TestFurtherZonesKeepTheirReplicas` checks that placements of 4 to 16 nodes in three to six zones settle.
+
+## Measured
+
+On a busy machine, with all nodes on four cores, one run each:
+
+| Case | Result |
+|---|---|
+| A one-way delay of 1 s to the leaders' region | Receipts and all leaders in the next region after 9 s; before, none in 60 s |
+| Its links lose large packets | Receipts as soon as the four large claims had ended; before, none in 60 s |
+| Nine nodes in three regions at 400/s; a follower stalls, then also the busiest leader | Single p99 of 57, 78 and 61 ms. The leader's 22 partitions moved within its region after 9 s, and did not return. |
+| Five nodes at 2,000/s, at 6,000/s, and with all five stalling | No node counted as slow, and nothing moved by load. |
+
+## Limits
+
+- Ranks ignore bandwidth. With 12 KB/s for each connection of the leaders' region, a claim of 900 lines committed in about 1 s, so the leaders left in one run of two, and returned. A client in another region paid that time twice, and half or more of its large claims timed out.
+  In the run with a `replace_after` of 10 s, its requests also delayed its own region's acknowledgements, and that region counted as lost. With one of its votes dropped, no majority lay beyond the fault, and small claims through it timed out too.
+- If all nodes of the leaders' region stall equally, the leaders stay until the zone's mean round trip costs it its rank.
+- A cluster with large replicas keeps its even spread, and a stalling node keeps the partitions that have no other replica in its region, unless its delay exceeds about 10 ms.

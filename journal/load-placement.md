@@ -5,6 +5,8 @@
 Balancing counted replicas and leaders ([placement.md](placement.md)). One partition of 64 has a tenth of all commands, a leader needs two to three
 times a follower's CPU time, and equal virtual machines differ in speed. The danger is a hot leader that overloads whichever node it is moved to, for ever.
 
+A move now also needs a [measured delay](leader-latency.md#placement-by-load). The runs below precede that.
+
 ## What is measured
 
 | Option | Verdict |
