@@ -191,9 +191,13 @@ func (p *pool) setHeld(destination *account, held share) {
 
 // removeMember follows the end of the process of id.
 func (c *coordinator) removeMember(id group.NodeID) {
-	for index := range c.pools {
-		c.pools[index].releaseIdleSlots(id)
+	releaseSlots := func() {
+		for index := range c.pools {
+			c.pools[index].releaseIdleSlots(id)
+		}
 	}
+	releaseSlots()
+	c.loop.PostAfter(reportPeriod/2, releaseSlots) // Its last report or grant may still be on its way.
 	c.removeMembers(func(candidate *member) bool { return candidate.id == id })
 }
 

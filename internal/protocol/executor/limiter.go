@@ -22,7 +22,7 @@ const (
 	permitsPerRound = 256
 	// demandHeadroom scales the usage of an unsaturated node to its demand.
 	demandHeadroom = 1.25
-	// concurrencyGrowth does so for the concurrency of a saturated one. Idle slots would stay taken if it fell silent.
+	// concurrencyGrowth does so for the concurrency of a saturated one, beyond an equal share. Idle slots would stay taken if it fell silent.
 	concurrencyGrowth = 2
 	// After maxScarceLeases in a row, the gateway's concurrency counts as the limit on the node's rate.
 	maxScarceLeases = 10
@@ -64,6 +64,7 @@ type limiter struct {
 	isDraining atomic.Bool
 
 	mutex           sync.Mutex
+	nodeCount       int
 	lease           share
 	leaseExpiry     time.Duration
 	tokens          float64
@@ -92,7 +93,7 @@ type limiter struct {
 
 func newLimiter(gateway *config.Gateway, nodeCount int, l loop.Loop, logger *slog.Logger) *limiter {
 	return &limiter{
-		gateway: gateway, loop: l, logger: logger.With("gateway", gateway.Name),
+		gateway: gateway, nodeCount: nodeCount, loop: l, logger: logger.With("gateway", gateway.Name),
 		fallback: getFallbackShare(gateway, nodeCount), throttle: throttle{maxRate: math.Inf(1)},
 		outcome: gateway.GetOutcome(), breaker: gatewayBreaker{failedEntities: map[string]struct{}{}},
 		congestion: newCongestionWindow(time.Duration(gateway.RequestTimeout)),
@@ -221,7 +222,7 @@ func (l *limiter) runTick() {
 	l.demand = share{currentRate * demandHeadroom, math.Ceil(float64(l.peakInFlightCount) * demandHeadroom)}
 	if l.wasSaturated && !l.breaker.isOpen() {
 		backlog := float64(l.backlog)
-		concurrency := min(backlog, float64(concurrencyGrowth*(l.peakInFlightCount+1)))
+		concurrency := min(backlog, float64(max(concurrencyGrowth*(l.peakInFlightCount+1), l.gateway.MaxConcurrency/l.nodeCount)))
 		l.demand = getMaxShare(l.demand, share{min(backlog/reportPeriod.Seconds(), l.throttle.maxRate), concurrency})
 	} else if l.wasSaturated {
 		l.demand = getMaxShare(l.demand, share{1 / minTrialInterval.Seconds(), 1})

@@ -22,7 +22,7 @@ func (d *Dispatcher) SetNodes(coordinators []group.NodeID, replicaCounts map[gro
 		d.coordinator.setNodes(d.config.Cluster.Gateways, replicaCounts)
 		for _, target := range d.limiters {
 			target.mutex.Lock()
-			target.fallback = getFallbackShare(target.gateway, len(replicaCounts))
+			target.nodeCount, target.fallback = len(replicaCounts), getFallbackShare(target.gateway, len(replicaCounts))
 			target.mutex.Unlock()
 		}
 	})
