@@ -38,7 +38,7 @@ func (i *instance) describePeers() peerhttp.Peers {
 
 // copyActionToPeers ignores errors: the action must succeed even on a node that reaches no other.
 func (h *host) copyActionToPeers(ctx context.Context, action *wire.OperatorAction) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), actionCopyTimeout+3*h.Links.GetFarthestRoundTrip())
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), actionCopyTimeout+3*h.GetFarthestRoundTrip())
 	defer cancel()
 	peers, liveness := h.describePeers(), h.GetLiveness()
 	var upNodes, unknownNodes []*wire.NodeDescription

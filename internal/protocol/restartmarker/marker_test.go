@@ -110,7 +110,7 @@ func TestFrontierHasRecordsOfItsOwnAndNeedsTheSameLog(t *testing.T) {
 }
 
 func TestMarkerWithoutAFrontierKeepsItsRecordsWhenItGrows(t *testing.T) {
-	region := append(createRegion()[:(firstPartitionCell+2)*cellBytes], make([]byte, cellBytes)...)
+	region := slices.Concat(createRegion()[:(firstPartitionCell+2)*cellBytes], make([]byte, cellBytes))
 	require.Len(t, region, GetSize(2))
 	require.Equal(t, "partition", loadPartition(region, owner, 7))
 }
