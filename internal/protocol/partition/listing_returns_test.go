@@ -136,9 +136,10 @@ func (l *pagedListing) useKeyCursors(returnCount int, omittedKey string) {
 	const returnOffset = 4 * listingPageSize
 	returnedCount, readingCount := 0, 0
 	l.alterPage = func(offset int, page map[string]any) {
-		if offset == 0 {
+		switch offset {
+		case 0:
 			readingCount++
-		} else if offset == returnOffset {
+		case returnOffset:
 			returnedCount = min(readingCount, returnCount)
 		}
 		page["payment_count"] = listedPaymentCount - returnedCount
