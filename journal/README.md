@@ -174,6 +174,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [engine-tuning](engine-tuning.md): Tuning the rewritten engine
 - [engine-large-state](engine-large-state.md): The engine on a large state, and what its targets still miss
 - [node-tick](node-tick.md): One tick for all the groups of a node
+- [spare-followers](spare-followers.md): Waiting for no follower that the quorum does not need
 - [short-path](short-path.md): The short path for an entry, and where the milliseconds remain
 - [claim-tail](claim-tail.md): Which of a claim's milliseconds are waits by design (reverted)
 - [wake-ups](wake-ups.md): Wake-ups, and the cost outside the apply loop (partly reverted)
