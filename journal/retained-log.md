@@ -28,6 +28,23 @@ Half of the free space needs no setting, shrinks as the state grows, and also su
 
 A follower writes much faster than it executes. Unpaced, its write-ahead log would hold the whole absence, and relocate it. So it delays acknowledgements below the leader's commit index while 8 MiB are unapplied, or 128 MiB on its node: 340 groups with 4 MiB queued each would exceed its memory.
 
+## Measured, on a busy machine
+Six nodes in three emulated regions shared four cores with the generator, with 8 partitions and a `log_bytes` of 16 MiB. At 3,500 commands a second, the leaders' region was killed for 20 s. One run each, so these are leads; all checks passed.
+
+| Build | Snapshots | Every replica current after | Single p99 of each 5 s after the return, ms | Before the loss |
+|---|---|---|---|---|
+| `eea20bed` | 14 | 31 s | 347, 587, 825, 1,141, 1,021, 627, 603, 208 | 91 to 175 |
+| `8d360c36`, which has other changes too | 0 | 9 to 15 s | 520, 936, 472, 241, 158, 215, 591, 208 | 90 to 192, after a first interval of 984 |
+
+**That misses twice the normal p99 for 15 s**, and again when the leaders return. There the replay takes the cores of the serving nodes, which separate machines do not share.
+At 1,500 a second, an absence of 30 s cost no snapshot, and a p99 of 182 ms against about 95 during the absence. The changes' separate gains were not measured.
+
+With an empty disk at a round trip of 300 ms, a partition of 1 GB was installed after 14 s, while its sender logged 45 MB a second. Before, every attempt was abandoned.
+
+## Not done
+- A snapshot starts again after a restart of either end. The sender's view of the rows and the receiver's last batch are not durable.
+- A relocation's staged copies are forgotten at a restart, and it begins again. That delays the release of disk space, but no replica's catch-up.
+
 ## What failed
 - A new leader's first heartbeat can precede its first tick, for a read. It named no index, and every follower deleted its files. A test with restarts found that.
 - The leader first counted only the machines of its configuration. A lost zone's replica leaves that after 30 s, so its log would have been released.

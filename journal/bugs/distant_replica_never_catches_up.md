@@ -11,4 +11,4 @@ A silent transfer is kept for as long as it has taken so far. A snapshot still s
 
 **Cost.** Up to 32 MiB of memory for an upload, instead of 2.
 
-**Test.** `TestDistantReplicaCatchesUpUnderLoad` and `TestTransferOutlastsAnOutageAsLongAsItself` in `internal/protocol/replica`, and `TestRetainedEntriesHoldBackNoOtherGroup` in `internal/protocol/storage`.
+**Test.** The tester's script now catches up from the log, so its wait for a snapshot fails; with an emptied disk it passes. `TestDistantReplicaCatchesUpUnderLoad` and `TestTransferOutlastsAnOutageAsLongAsItself` in `internal/protocol/replica`, and `TestRetainedEntriesHoldBackNoOtherGroup` in `internal/protocol/storage`.
