@@ -14,7 +14,7 @@ The workload starts no job and no matching, so those duties of partition 0 add n
 ## 1. Execution on append (`5525c839`)
 
 The limit of 1 MiB was meant for one large entry, but counted all of a group's uncommitted writes: throughput times round trip. Above it, a replica executed at commit, and so its digest took a second round trip.
-It resumed only once no skipped entry was in flight, which under load is never.
+It resumed only once no skipped entry was in flight, which took up to 1.2 s.
 
 | Option | Verdict |
 |---|---|
