@@ -61,6 +61,16 @@ No move between ranked zones now lowers a group's number of zones, and `TestFurt
 
 ## Measured
 
+Nine nodes in three regions on 32 cores, at 3,000/s, with the busiest leader's node stopped for a third of the time. The builds alternated, and the host was noisier for the old one.
+Cells are p50, single p99 and cross p99 in ms, 20 to 30 s into the stalls. The quietest undisturbed period of either build had 31, 35 and 67.
+
+| Build | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `eea20bed` | 39, 99, 144 | 35, 98, 150 | 34, 101, 152 |
+| `e4c284d5` | 35, 59, 103 | 31, 52, 88 | 32, 58, 96 |
+
+The leaders moved within 5 to 10 s, with a gap of at most 164 ms. The node still stalls as a follower. The penalty and the spare replicas were not timed apart.
+
 On a busy machine, with all nodes on four cores, one run each:
 
 | Case | Result |
