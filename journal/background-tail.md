@@ -23,12 +23,16 @@ Stacks from the 15 machines show the same for periodic checkpoints, and for the 
 
 | Change | Its own gain |
 |---|---|
-| A write takes its previous value from the group's last 16 reads of Pebble | A drain of 750,000 payouts read 678,000 rows in its checkpoints instead of 1,277,000. |
+| A write takes its previous value from the group's last 16 reads of Pebble | A drain of 750,000 payouts read 629,000 and 678,000 rows in its checkpoints, instead of 1,277,000 and 1,320,000. In two adjacent runs, those took 3.6 s of CPU time in 20 s instead of 6.5 s. |
 | A periodic checkpoint is omitted while the commit loop is behind, and after a snapshot. A snapshot never writes its own checkpoint on the apply loop. | By test only. The limits on dirty bytes still slow the apply loop down. |
 | Protocol 5 collects at least every 5 s | At the default retention, one deletion has 5 s of records instead of 590 s. At peak those were an estimated 500 MB on the hottest partition, past the 256 MiB at which the state hash is dropped. By test only. |
 | A point read tests each range deletion of a table, not their hull | By test only. A flushed table with the deletions of two groups sent every read between them to Pebble. |
 
-The last two come from reading the code, and neither was seen in a run.
+**The drain's p99 did not improve at 10,000 a second.** Its worst 10 s had 642 and 3,174 ms, against 335 and 572 ms before; in the run with 3,174, unchanged code took up to twice its CPU time.
+The drain saturates the four cores, and neither build wrote a checkpoint on an apply loop for long at that rate. The run at 15,000 was not repeated.
+One new run also had a p99 of 0.9 s before its drain, without any wait for a checkpoint. It is not explained.
+
+The last two changes come from reading the code, and neither was seen in a run.
 
 ## What failed
 

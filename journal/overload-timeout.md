@@ -27,6 +27,12 @@ In the model of `client/fairness_test.go`, at 120% and 300% of the capacity, eve
 | Real processes, on a busy machine | Before | After |
 |---|---|---|
 | Receipts of 400 from an idle partition, beside an overloaded one | 82 to 99 | 400 |
+| Three nodes on one core, 18,000 a second for 10 s, one run: receipts a second | 5,651 | 6,260 |
+| That run's p50 and p99, refusals included | 14; 30 s | 1.0; 3.1 s |
+| Its refusals: p99 and maximum | None | 1.2; 2.5 s |
+
+In the model, a partition that is 80 ms slower than at its best, beside an overloaded one, had a p99 of 3.1 s, and now has under 0.18 s.
+The p99 of 3.1 s on real processes is presumably that of exempt calls: saturated nodes also answered `outcome_unknown`.
 
 The timeout and the deletion of the order were measured only together.
 
