@@ -88,7 +88,9 @@ Five empty nodes with 724 partitions on four cores of a busy machine, one run ea
 The 379 timeouts came after the comparison. Reopening machines took 17% of the CPU time before. Load also made groups look degraded, and that node confirmed 478 checkpoints before and 6 afterwards.
 The rules were added in these two groups, so their own gains are known only from the counts that each removes.
 
-With 1,024 partitions, four cores do not suffice: after 143 s and 564 CPU-s, 406,000 of a million channels were confirmed, and the nodes were not ready at 174 s. The profile was flat.
+**On ten idle cores, 1,024 partitions were ready after 30.8, 37.3 and 29.6 s,** within the target of 60 s. They took 276 to 361 CPU-s, and at most 1,755 MiB on a node.
+
+Four busy cores do not suffice for that many: after 143 s and 564 CPU-s, 406,000 of a million channels were confirmed, and the nodes were not ready at 174 s. The profile was flat.
 A leader that hears no majority for 500 ms still steps down, which caused most of the remaining elections.
 
 **Wrong guess,** in the section above: that most elections were handovers. Of 124 needless ones, the node had begun 39 handovers, and most rollbacks had no election at all.
