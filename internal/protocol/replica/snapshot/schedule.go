@@ -30,6 +30,8 @@ const (
 	rowIntervalTicks  = int(6 * time.Hour / health.TickPeriod)
 	// checkpointIntervalTicks is the period at which a kept state is replaced. It bounds the log that is kept with it.
 	checkpointIntervalTicks = int(10 * time.Second / health.TickPeriod)
+	// checkpointRetryTicks follows the start of a checkpoint that a replica has missed, because it had passed the position.
+	checkpointRetryTicks = int(time.Second / health.TickPeriod)
 	// minDegradedTicks lets a new leader hear from its peers.
 	minDegradedTicks = 2
 	// maxStaleTicks of commits without a confirmation release a kept state, in case the leader's release was lost.
@@ -117,13 +119,19 @@ func (r *Comparer) updateCheckpoint(id group.ID, voterCount int, currentNodes []
 	releasesStates := !isDegraded && isRetaining
 	isFirst := !isRetaining && (s.checkpoint == nil || !s.checkpoint.hashComparison.KeepsState)
 	// A replica that has caught up since the last checkpoint may be the next lone survivor.
-	isDue := isFirst || tick >= s.nextCheckpointTick || keepsState && len(s.holderNodes) < currentCount
+	isDue := isFirst || tick >= s.nextCheckpointTick || keepsState && (len(s.holderNodes) < currentCount || s.isRetryDue())
 	if !keepsState && !releasesStates || !isDue {
 		return
 	}
 	s.holderNodes = slices.Clone(currentNodes)
 	options := &replicapb.HashComparison{KeepsState: keepsState, ReleasesStates: releasesStates}
 	s.checkpoint, s.nextCheckpointTick = r.beginComparison(options, func() {}, func(uint64, error) {}), tick+checkpointIntervalTicks
+}
+
+// isRetryDue reports whether the last checkpoint has ended without a majority, although no state differs.
+func (s *schedule) isRetryDue() bool {
+	c := s.checkpoint
+	return c != nil && c.hashComparison.KeepsState && !c.hasMajority && !s.isDisputed && c.ageTicks >= checkpointRetryTicks
 }
 
 // releaseStaleCheckpoint runs at each tick.
