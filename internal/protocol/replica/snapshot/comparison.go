@@ -173,8 +173,8 @@ func (r *Comparer) removeComparison(removed *comparison) {
 	r.comparisons = slices.DeleteFunc(r.comparisons, func(c *comparison) bool { return c == removed })
 }
 
-// announcePosition runs on the leader. It uses both lanes that carry
-// commit indexes, so that no later one arrives first.
+// announcePosition runs on the leader. It uses both lanes of Raft's messages, so that no later commit index arrives first.
+// A log stream can overtake it on the bulk lane. That follower then misses the position, and a new comparison follows if it is needed.
 func (r *Comparer) announcePosition(c *comparison) {
 	r.awaitPosition(c, r.config.Host.GetCommitPosition())
 	r.broadcastDigestReport(c, network.LaneUrgent, true)
