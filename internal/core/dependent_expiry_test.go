@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // The paying run does not access the owner, which is below the floor already.
@@ -81,6 +83,21 @@ func TestCheckedDependentOfAReusedIDLastsAsLongAsItsNewOwner(t *testing.T) {
 		c.requireNoMarks()
 		c.requireReplayMatches()
 	}
+}
+
+func TestKnownBugCheckedDependentOfAnOwnerWithAnotherKeyIsDeleted(t *testing.T) {
+	c := newKeptDependentCluster(t, "b/1")
+	c.putRow("a/3", "claim", startUnixSeconds, "?b/1")
+	c.run(formatDependentWrite("b/1"), "b/1")
+	c.runPass(1)
+	c.deliverAll()
+	require.True(t, c.hasRow("a/3", "claim"))
+	knownbug.ExpectFailure(t, "other_owner_inherits_dependent_mark", func() error {
+		if !c.hasRow("b/1", "claim") {
+			return errors.New("the dependent is deleted, although its new owner is above the floor")
+		}
+		return nil
+	})
 }
 
 func TestUpdatedDependentWithoutANewOwnerIsDeleted(t *testing.T) {
