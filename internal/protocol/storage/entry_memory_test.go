@@ -60,18 +60,21 @@ func TestUncommittedEntryStaysChargedUntilItEnds(t *testing.T) {
 		"rollback": func(state *State) { state.GetOverlay().RollBack() },
 		"close":    (*State).Close,
 	} {
-		f, states := openBoundedStates(t, 2)
-		f.entryMemory.addCharge(0, maxUncommittedBytes-largeEntryBytes)
-		overlay := states[0].GetOverlay()
-		overlay.BeginEntry()
-		overlay.Set([]byte("row"), make([]byte, largeEntryBytes))
-		overlay.EndExecution()
-		require.True(t, overlay.IsFull(), name)
-		require.False(t, states[1].GetMemoryCharge().TryAcquirePermit(), name)
-		endEntry(states[0])
-		require.False(t, overlay.IsFull(), name)
-		require.True(t, states[1].GetMemoryCharge().TryAcquirePermit(), name)
-		require.Equal(t, 1, f.entryMemory.permitCount, name)
+		// In virtual time, releaseTimeout cannot expire between two assertions.
+		synctest.Test(t, func(t *testing.T) {
+			f, states := openBoundedStates(t, 2)
+			f.entryMemory.addCharge(0, maxUncommittedBytes-largeEntryBytes)
+			overlay := states[0].GetOverlay()
+			overlay.BeginEntry()
+			overlay.Set([]byte("row"), make([]byte, largeEntryBytes))
+			overlay.EndExecution()
+			require.True(t, overlay.IsFull(), name)
+			require.False(t, states[1].GetMemoryCharge().TryAcquirePermit(), name)
+			endEntry(states[0])
+			require.False(t, overlay.IsFull(), name)
+			require.True(t, states[1].GetMemoryCharge().TryAcquirePermit(), name)
+			require.Equal(t, 1, f.entryMemory.permitCount, name)
+		})
 	}
 }
 
