@@ -38,7 +38,7 @@ A leader learns that an entry is late only after its round trip, and the replace
 | CPU a claim in µs: without; with the stall | 2,025; 1,738 | 2,205; 1,850 | 2,088; 1,695 | 2,332; 1,885 | 2,385; 1,885 |
 | Messages; bytes; syncs a claim | 9.1; 2,304; 2.8 | 10.2; 2,405; 3.2 | 10.1; 2,416; 3.2 | 11.2; 2,537; 3.6 | 13.1; 2,657; 4.2 |
 
-The same comparison at 10,000 a second on a quiet machine, with shorter ticks too, failed six times: the generator printed no interval, and its error was not kept. So the cost across regions is not known at a realistic rate.
+The same comparison at 10,000 a second on a quiet machine, with shorter ticks too, failed six times before any load. Its error was not kept, but a repetition showed that [the generator's set-up](bugs/bench_leaves_payouts_paused.md) outlasted its start time. So the cost across regions is not known at a realistic rate.
 
 **In one region, on a quiet machine:** five nodes on 10 cores, 8 partitions, 20,000 claims a second, payouts paused, three runs.
 

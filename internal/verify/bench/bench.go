@@ -206,13 +206,25 @@ func (h *Harness) resumePayouts(ctx context.Context) error {
 }
 
 func (h *Harness) operateEffects(ctx context.Context, action client.EffectAction) error {
-	for partition := range h.run.GetGenerator().GetPartitionCount() {
-		operation := client.EffectOperation{Partition: partition, Gateway: localcluster.DefaultGatewayName, Action: action, Note: "quorate bench"}
-		if err := h.Client.OperateEffects(ctx, operation); err != nil {
-			return fmt.Errorf("%s payouts on partition %d: %w", action, partition, err)
-		}
+	return operateOutboxes(ctx, h.run.GetGenerator().GetPartitionCount(), action, h.Client.OperateEffects)
+}
+
+// operateOutboxes addresses all partitions at once, because each answers only after a write to the archive.
+func operateOutboxes(
+	ctx context.Context, partitionCount int, action client.EffectAction, operate func(context.Context, client.EffectOperation) error,
+) error {
+	failures := make([]error, partitionCount)
+	var operations sync.WaitGroup
+	for partition := range partitionCount {
+		operations.Go(func() {
+			operation := client.EffectOperation{Partition: partition, Gateway: localcluster.DefaultGatewayName, Action: action, Note: "quorate bench"}
+			if err := operate(ctx, operation); err != nil {
+				failures[partition] = fmt.Errorf("%s payouts on partition %d: %w", action, partition, err)
+			}
+		})
 	}
-	return nil
+	operations.Wait()
+	return errors.Join(failures...)
 }
 
 func (h *Harness) countAttempt(attempt client.Attempt) {

@@ -1,14 +1,18 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/verify/workload"
 )
 
@@ -98,4 +102,24 @@ func TestRecorderSeparatesClassesAndFindsGaps(t *testing.T) {
 	require.EqualValues(t, 1, trial.Reads.Count)
 	require.Equal(t, []float64{2, 1}, []float64{trial.ReceiptsPerSecond, trial.ClaimsPerSecond})
 	require.Equal(t, 1, trial.ErrorCount)
+}
+
+func TestEveryAvailablePartitionResumesWithinTheCleanupTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const partitionCount, failedPartition, archiveDelay = 64, 3, 500 * time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), cleanupTimeout)
+		defer cancel()
+		var resumedCount atomic.Int64
+		err := operateOutboxes(ctx, partitionCount, client.EffectResume, func(ctx context.Context, operation client.EffectOperation) error {
+			if operation.Partition == failedPartition {
+				return errors.New("unavailable")
+			}
+			if time.Sleep(archiveDelay); ctx.Err() == nil {
+				resumedCount.Add(1)
+			}
+			return ctx.Err()
+		})
+		require.EqualError(t, err, "resume payouts on partition 3: unavailable")
+		require.EqualValues(t, partitionCount-1, resumedCount.Load())
+	})
 }
