@@ -27,6 +27,8 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 	p.readiness.PublishFence()
 	p.outputs.Committed = p.machine.Summarize()
 	p.digests.Tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, appliedIndex, p.machine.GetOutputDigest())
+	// No check of a committed entry may wait for the next Execute: within Apply, CommittedStore is one entry ahead of Committed.
+	p.readWitness.ServeWaiting()
 	return nil
 }
 

@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
@@ -133,4 +135,40 @@ func TestQueryOfAnUncommittedEntryIsNotAnsweredIfThatIsLost(t *testing.T) {
 	require.Nil(t, query.Response)
 	g.elect(2, false)
 	require.Equal(t, wire.Code_CODE_NOT_LEADER, query.waitForResponse().Code)
+}
+
+// replyRecorder keeps the replies to read checks that it sends.
+type replyRecorder struct {
+	network.Network
+	replies []*corepb.ReadCheckReply
+}
+
+func (r *replyRecorder) Send(to group.NodeID, lane network.Lane, message network.Message) bool {
+	if decoded := (&corepb.PeerMessage{}); decoded.UnmarshalVT(message.Payload) == nil && decoded.ReadCheckReply != nil {
+		r.replies = append(r.replies, decoded.ReadCheckReply)
+	}
+	return r.Network.Send(to, lane, message)
+}
+
+func TestWaitingCheckIsAnsweredFromARestoredStateBeforeTheNextEntry(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	g := c.groups[0]
+	leader, witness := g.getLeader(), g.replicas[1]
+	witness.isIsolated = true
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	recorder := &replyRecorder{Network: witness.view.Network}
+	witness.view.Network = recorder
+	reads := &corepb.ReadSet{Reads: []*corepb.Read{{Key: []byte(rowKey)}}}
+	expectedDigest := state.RepeatReads(leader.store, reads)
+	witness.readWitness.ReceiveRequest(1, &corepb.ReadCheckRequest{Epoch: 1, Index: uint64(len(g.log)), ReadSet: reads})
+	require.Empty(t, recorder.replies)
+
+	*witness.store, witness.appliedIndex = *leader.store.Clone(), len(g.log)
+	require.NoError(t, witness.Restore(uint64(len(g.log))))
+	// As on a node, the writes of Apply reach the committed rows at once.
+	witness.config.CommittedStore = witness.store
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	witness.applyCommitted()
+	require.Len(t, recorder.replies, 1)
+	require.Equal(t, expectedDigest, recorder.replies[0].Digest)
 }
