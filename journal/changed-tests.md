@@ -958,3 +958,11 @@ A model that wrote none of these changes read them. It planted no faults.
 | The end-to-end test of tenants expects a second clinic's claim to be accepted | Deliberately replaced, and as strict. `duplicate_claim` is required of a token without a tenant and of that clinic's repetition, and the first clinic's ledger must be unchanged after the second's reversal. |
 | Two tests of `modulebuild` make state unchecked with `var _ = sync.OnceFunc` | As strict. `sync.OnceFunc(main)` no longer makes it unchecked, and no assertion changed. |
 | `verifyTodaysClaimsModule` retries its deployment | Necessary, since a node learns of the upgrade later than the control group. **Slightly weaker:** it retries any error, also in a restored cluster, so it hides a transient failure of another kind. A lasting one still fails. |
+
+## Second reading of the spare followers
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `newDelegatingCluster` reports all voters as current | As strict. A leader now asks only current followers, and a real leader has that list after its first tick. No assertion changed, and each test still names the replica that must write. |
