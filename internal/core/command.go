@@ -121,7 +121,7 @@ func (co *coordinator) finishCall(
 	case runner.IsAborted(outcome) && !state.IsSent(c.Command.Id):
 		return runner.RefuseThrottled(c, outcome.Rejection)
 	case outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
-		return state.Result{Conflict: true, LockedEntity: lockedEntity, IsLockBusy: outcome.IsLockBusy}
+		return state.Result{Conflict: true, LockedEntity: lockedEntity, IsLockBusy: outcome.IsLockBusy, IsLockStalled: outcome.IsLockStalled}
 	case c.IsQuery():
 		receipt := &wire.Receipt{CodeHash: c.Version.CodeHash[:]}
 		record := &corepb.DedupRecord{Result: bytes.Clone(outcome.Result), Rejection: outcome.Rejection, Receipt: receipt}

@@ -175,8 +175,10 @@ func (co *coordinator) applyPrepare(attempt *corepb.Attempt, overload *wire.Reje
 	}
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
 		stepAbortAttempt.Record()
-		outcome.IsLockBusy = lockedEntity != "" && version.LockWaitAges.AppliesAt(co.metadata.Version) &&
-			!co.holds.IsLockStalled(lockedEntity, co.metadata.LogUnixNanos)
+		if lockedEntity != "" && version.LockWaitAges.AppliesAt(co.metadata.Version) {
+			outcome.IsLockStalled = co.holds.IsLockStalled(lockedEntity, co.metadata.LogUnixNanos)
+			outcome.IsLockBusy = !outcome.IsLockStalled
+		}
 	}
 	co.distributeOutcome(attempt, attempt.Route[:routeIndex], outcome)
 }
@@ -257,7 +259,7 @@ func (co *coordinator) distributeOutcome(attempt *corepb.Attempt, holders []uint
 		if index == 0 {
 			share.Result, share.Rejection, share.ThrottleNanos = outcome.Result, outcome.Rejection, outcome.ThrottleNanos
 			share.MissingRead, share.MissingReadRun, share.IsRescheduled = outcome.MissingRead, outcome.MissingReadRun, outcome.IsRescheduled
-			share.MissingIndexScan, share.IsLockBusy = outcome.MissingIndexScan, outcome.IsLockBusy
+			share.MissingIndexScan, share.IsLockBusy, share.IsLockStalled = outcome.MissingIndexScan, outcome.IsLockBusy, outcome.IsLockStalled
 		}
 		if group.ID(holder) == co.partition {
 			co.applyOutcome(share, nil)

@@ -981,6 +981,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.RetainsLocks = m.RetainsLocks
 	r.IsRescheduled = m.IsRescheduled
 	r.IsLockBusy = m.IsLockBusy
+	r.IsLockStalled = m.IsLockStalled
 	r.DecidingEntry = m.DecidingEntry.CloneVT()
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -4475,6 +4476,18 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.IsLockStalled {
+		i--
+		if m.IsLockStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.IsLockBusy {
 		i--
@@ -8878,6 +8891,9 @@ func (m *Outcome) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsLockBusy {
+		n += 3
+	}
+	if m.IsLockStalled {
 		n += 3
 	}
 	if m.DecidingEntry != nil {
@@ -16191,6 +16207,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLockBusy = bool(v != 0)
+		case 205:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLockStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLockStalled = bool(v != 0)
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DecidingEntry", wireType)
@@ -29766,6 +29802,26 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLockBusy = bool(v != 0)
+		case 205:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLockStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLockStalled = bool(v != 0)
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DecidingEntry", wireType)

@@ -32,8 +32,8 @@ type Result struct {
 	IsUndecided bool
 	// LockedEntity is the cause of a Conflict, if it is on this partition.
 	LockedEntity string
-	// IsLockBusy is that of the Outcome of a Conflict.
-	IsLockBusy bool
+	// IsLockBusy and IsLockStalled are those of the Outcome of a Conflict.
+	IsLockBusy, IsLockStalled bool
 	// IsAtCapacity marks a refusal that fewer requests to this partition would have avoided.
 	IsAtCapacity bool
 	// FullRoute identifies the route of a refusal whose only cause is that route's limit of attempts.

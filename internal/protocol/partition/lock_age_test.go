@@ -3,6 +3,7 @@ package partition
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -190,5 +191,32 @@ func TestOnlyARefusalForABusyLockHasARetryDelay(t *testing.T) {
 				require.Greater(t, refusalCount, 20)
 			})
 		}
+	}
+}
+
+// Each try of the other clients takes a turn at a/1, and then meets a stranded lock or an unreachable partition.
+func TestRetriesThatCannotCommitLeaveTheirHomeToOthers(t *testing.T) {
+	for name, blockedRoute := range map[string][]string{"stranded lock": {"a/1", "b/1"}, "overdue peer": {"a/1", "b/2", "c/2"}} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 3, 1)
+			c.blockMessagesTo(2)
+			c.start(c.newTransfer("b/1", "c/1"))
+			c.RunFor(2 * time.Second)
+			startTime := c.GetElapsed() + 3*time.Second
+			counts := c.runClients(33, 13*time.Second, func(clientIndex int) *wire.Request {
+				switch {
+				case clientIndex > 0:
+					return c.newCommand("add:a/1:a add:"+blockedRoute[1]+":a", blockedRoute...)
+				case c.GetElapsed() < startTime:
+					return c.newTransfer("a/2")
+				}
+				return c.newCommand("add:a/1:x", "a/1", "b/3")
+			})
+			require.Zero(t, slices.Max(counts[1:]))
+			c.RunFor(2 * time.Second)
+			receiptCount, err := strconv.Atoi(string(c.call(newQuery("get:a/1:x", "a/1")).Result))
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, receiptCount, 50)
+		})
 	}
 }

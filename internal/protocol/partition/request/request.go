@@ -23,6 +23,7 @@ type Request struct {
 	Respond func(*wire.Response)
 	Arrival time.Duration
 	// StartTime is the arrival of the first request whose wait this one continues, or else Arrival.
+	// A try that the log refuses, or that meets a stalled remote lock, begins a new wait.
 	StartTime time.Duration
 	// ProposeTime is that of the request's last entry. TryDuration is the time from there to a conflict.
 	ProposeTime, TryDuration time.Duration
