@@ -71,6 +71,7 @@ func newDeferringBackend() *deferringBackend {
 
 // Send implements workload.Backend.
 func (b *deferringBackend) Send(ctx context.Context, request workload.Request, done func(workload.Answer, error)) {
+	request.IDStore = nil // The caller does not learn of a deferred attempt, which may have run under request.ID.
 	if !b.isDeferring.Load() {
 		b.Backend.Send(ctx, request, done)
 		return

@@ -126,6 +126,27 @@ func TestRefusedRequestsGetOneFinalAnswerAfterTheOverload(t *testing.T) {
 	require.EqualValues(t, requestCount-1, backend.refused.TotalCount())
 }
 
+// requestLog keeps the requests that its Backend gets.
+type requestLog struct {
+	workload.Backend
+	requests []workload.Request
+}
+
+func (l *requestLog) Send(ctx context.Context, request workload.Request, done func(workload.Answer, error)) {
+	l.requests = append(l.requests, request)
+	l.Backend.Send(ctx, request, done)
+}
+
+func TestDeferredRequestThatMayHaveRunKeepsItsID(t *testing.T) {
+	backend, resent := newDeferringBackend(), &requestLog{Backend: constantBackend{}}
+	backend.Backend, backend.singleAttempt = resent, constantBackend{err: &client.Error{Code: client.CodeOutcomeUnknown}}
+	backend.isDeferring.Store(true)
+	id := client.CommandID{1}
+	backend.Send(t.Context(), workload.Request{ID: id, IDStore: client.IDStoreFunc(func(client.CommandID) error { return nil })}, func(workload.Answer, error) {})
+	backend.resendDeferred(t.Context())
+	require.Equal(t, []workload.Request{{ID: id}}, resent.requests)
+}
+
 func TestOnlyAnAttemptThatWasNotRefusedLocksItsMember(t *testing.T) {
 	events := newTimeline(4)
 	events.origin = events.origin.Add(-2 * time.Hour)
