@@ -75,6 +75,8 @@ type testCluster struct {
 	backups *export.Location
 	// addedDelay lengthens the transit of each message.
 	addedDelay time.Duration
+	// getTransmissionDelay, if set, adds the time that a limited bandwidth costs.
+	getTransmissionDelay func(from, to group.NodeID, lane network.Lane, byteCount int) time.Duration
 	// getLinkDelay, if set, lengthens it further. A message for which it is negative is lost.
 	getLinkDelay func(from, to group.NodeID) time.Duration
 	// loader, if set, replaces emptyModule.
@@ -167,7 +169,7 @@ func (m *machine) killProcess() {
 	m.isConnected = false
 }
 
-func (m *machine) Send(to group.NodeID, _ network.Lane, message network.Message) bool {
+func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Message) bool {
 	c := m.cluster
 	if to != m.id && !m.isConnected || c.isDropped != nil && c.isDropped(to, message) {
 		return true
@@ -180,6 +182,9 @@ func (m *machine) Send(to group.NodeID, _ network.Lane, message network.Message)
 		if linkDelay = c.getLinkDelay(m.id, to); linkDelay < 0 {
 			return true
 		}
+	}
+	if c.getTransmissionDelay != nil {
+		linkDelay += c.getTransmissionDelay(m.id, to, lane, len(message.Payload))
 	}
 	c.scheduler.Schedule(time.Millisecond+c.addedDelay+linkDelay, func() {
 		if destination := c.machines[to]; destination.isConnected || to == m.id {
