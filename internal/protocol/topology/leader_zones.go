@@ -23,6 +23,8 @@ const (
 	// seconds too, so a zone that has lost the leaders needs returnRoundCount to get them back.
 	settleRoundCount = 10
 	returnRoundCount = 4 * settleRoundCount
+	// Zones that have shared a rank for firstRankRoundCount rounds are near each other, and only a fault ranks them later.
+	firstRankRoundCount = 120
 )
 
 // Distances is what one control leader has learned of the round trips between zones.
@@ -186,7 +188,8 @@ func (d *Distances) updateRanks(t *wire.Topology, outages *ZoneHistory) (hasMove
 		ranks = d.settleRanks(ranks, d.proposeRanks(t, ranks, outages))
 		hasMoved = !slices.Equal(listBestZones(previous), listBestZones(ranks))
 		if d.stableRoundCount++; !maps.Equal(previous, ranks) {
-			d.stableRoundCount, d.hasFirstRanks = 0, len(listBestZones(previous)) == len(previous)
+			d.hasFirstRanks = len(listBestZones(previous)) == len(previous) && d.stableRoundCount <= firstRankRoundCount
+			d.stableRoundCount = 0
 		}
 	}
 	for _, node := range members {

@@ -71,6 +71,19 @@ func TestZoneThatIsSlowForAWhileKeepsItsReplicas(t *testing.T) {
 	require.Equal(t, zones[1:2], ListLeaderZones(c.Topology))
 }
 
+func TestNearZoneThatIsSlowForAWhileKeepsItsReplicas(t *testing.T) {
+	c, zones := newSizedRegionCluster(t, 1<<20)
+	c.zones = NewZoneHistory(10 * settleRoundCount)
+	reportRoundTrips(c, zones, []time.Duration{0, 0, 0}...)
+	// A near peer counts as distant only after a minute.
+	require.Empty(t, c.planRankedRounds(240))
+	reportRoundTrips(c, zones, []time.Duration{0, 100, 100}...)
+	require.Empty(t, c.planRankedRounds(4*settleRoundCount))
+	require.Equal(t, zones[:2], ListLeaderZones(c.Topology))
+	c.planRankedRounds(12 * settleRoundCount)
+	c.requireSpares(zones)
+}
+
 func TestFurtherZonesKeepTheirReplicas(t *testing.T) {
 	for _, replicaCount := range []int{3, 5, 7} {
 		for nodeCount := max(replicaCount, 4); nodeCount <= 16; nodeCount++ {
