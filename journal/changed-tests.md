@@ -966,3 +966,13 @@ A model that wrote none of these changes read them.
 | Change | Verdict |
 |---|---|
 | `newDelegatingCluster` reports all voters as current | As strict. A leader now asks only current followers, and a real leader has that list after its first tick. No assertion changed, and each test still names the replica that must write. |
+
+## Second reading of leader placement by delay
+
+A model that wrote none of these changes read them. It planted no faults.
+
+| Change | Verdict |
+|---|---|
+| The tests of a slow region, a lossy region and the control leader no longer expect a failure | As strict. Each requires the former check, with the same faults and durations. That of the control leader now also requires that there is one. |
+| The nodes of `topology/load_test.go` report a delay, of 20 ms at the share from which they count as overloaded | As strict. No assertion changed, and the delay grows so fast that it prevents almost no move that the shares permit. Only `load_latency_test.go` has busy nodes that answer promptly. No test checks that placement settles while the delay is near its threshold. |
+| The simulator delays the gossip of the machine with foreign load by up to 13 ms | Necessary, since no leader would move by load without a delay. It changes no invariant and draws no random number, but shifts every seed. Other messages of that machine are as fast as before. |
