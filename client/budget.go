@@ -25,6 +25,7 @@ type partitionPacer struct {
 	overloadBudget, outageBudget retryBudget
 	backlog, batchBacklog        backlog
 	reservedSlots                slotPool
+	outages                      outageTracker
 }
 
 func (p *partitionPacer) getBudget(code Code) *retryBudget {

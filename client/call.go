@@ -148,6 +148,9 @@ func (c *call) handleResponse(response *wire.Response) {
 	attemptCount, isLast := c.history.attemptCount, c.markFinished()
 	c.mutex.Unlock()
 	c.getPacer().recordSuccess(attemptCount)
+	if !c.request.GetQuery().GetSessionConsistency() { // A session read needs no leader.
+		c.getPacer().outages.recordSuccess()
+	}
 	c.observeAttempt(attemptCount, "")
 	if isLast {
 		c.done(newResult(c.client, c.handler, response), nil)
@@ -181,6 +184,9 @@ func (c *call) mergeSession(response *wire.Response) error {
 
 func (c *call) failAttempt(failure *Error) {
 	cause := c.client.getClosedError()
+	if failure.Code.IsRetryable() && !failure.isExcessLoad() {
+		c.getPacer().outages.recordFailure(c.startTime)
+	}
 	c.mutex.Lock()
 	c.isSent = false
 	c.history.attemptCount++

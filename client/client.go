@@ -47,7 +47,7 @@ type Config struct {
 	// RequestTimeout bounds a request with all its retries. It does not end a page of the feed that keeps arriving.
 	RequestTimeout time.Duration
 	// OverloadTimeout bounds the time for which a request waits for capacity. It then ends as CodeOverloaded, unexecuted.
-	// It does not apply to a request that has met an outage.
+	// It does not apply to a request that has met an outage, and is longer while such requests drain.
 	OverloadTimeout time.Duration
 	// DisableRetries makes every request a single attempt.
 	DisableRetries bool

@@ -51,6 +51,8 @@ type modelCluster struct {
 	startTime  time.Time
 	// leaderStartTime ends an outage, in which every attempt is refused as unavailable.
 	leaderStartTime time.Duration
+	// disconnectTime, unless 0, begins that outage, and its attempts then fail without a response.
+	disconnectTime time.Duration
 
 	// mutex guards the fields below and the partitions' latencies.
 	mutex           sync.Mutex
@@ -81,7 +83,10 @@ func (m *modelCluster) runStep() {
 	m.leader.queue = nil
 	m.leader.mutex.Unlock()
 	for _, attempt := range attempts {
-		if now < m.leaderStartTime {
+		isOutage := now >= m.disconnectTime && now < m.leaderStartTime
+		if isOutage && m.disconnectTime > 0 {
+			attempt.failAttempt(newError(CodeUnavailable, "no node is reachable"))
+		} else if isOutage {
 			attempt.handleResponse(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE})
 		} else if verdict := m.partitions[attempt.partition].Admit(modelRequest{attempt}, flow.PriorityNormal, 0, now); !verdict.IsAdmitted {
 			attempt.handleResponse(&wire.Response{Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: uint32(verdict.RetryDelay.Milliseconds())})

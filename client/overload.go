@@ -2,7 +2,7 @@ package client
 
 // A call waits for capacity for at most Config.OverloadTimeout, and then ends as CodeOverloaded.
 // Any failure that excess load does not explain exempts it, so an outage only delays its calls, and an unknown outcome
-// is still resolved. See journal/overload-timeout.md.
+// is still resolved. An outageTracker extends the wait of the calls behind those. See journal/overload-timeout.md.
 
 import "time"
 
@@ -19,9 +19,25 @@ func (c *call) beginWait() (mayWait bool) {
 	if c.overloadStart.IsZero() {
 		c.overloadStart = time.Now()
 	}
-	remaining := c.client.config.OverloadTimeout - time.Since(c.overloadStart)
-	if c.isWaitingForCapacity = true; c.overloadTimer == nil && !c.isFinished {
+	c.isWaitingForCapacity = true
+	return c.startOverloadTimer()
+}
+
+// getMaxOverloadWait omits an extension that would overflow.
+func (c *call) getMaxOverloadWait() time.Duration {
+	timeout := c.client.config.OverloadTimeout
+	return max(timeout, timeout+c.getPacer().outages.getQueueDelay())
+}
+
+// startOverloadTimer requires the mutex.
+func (c *call) startOverloadTimer() (hasTimeLeft bool) {
+	remaining := c.getMaxOverloadWait() - time.Since(c.overloadStart)
+	switch {
+	case c.isFinished:
+	case c.overloadTimer == nil:
 		c.overloadTimer = time.AfterFunc(remaining, c.endWait)
+	case remaining > 0:
+		c.overloadTimer.Reset(remaining)
 	}
 	return remaining > 0
 }
@@ -29,7 +45,7 @@ func (c *call) beginWait() (mayWait bool) {
 // endWait leaves an attempt that has begun to its node. In a lasting overload, every attempt begins just before it.
 func (c *call) endWait() {
 	c.mutex.Lock()
-	history, isLast := c.history, c.isWaitingForCapacity && c.markFinished()
+	history, isLast := c.history, c.isWaitingForCapacity && !c.startOverloadTimer() && c.markFinished()
 	c.mutex.Unlock()
 	if isLast {
 		c.done(nil, history.getFinalError(nil))

@@ -41,7 +41,9 @@ func (c *call) acquireSlot(ctx context.Context, start time.Time, hasPartition bo
 	isAtCapacity := func() bool { return hasPartition && c.getBacklog().isActive.Load() }
 	for {
 		// A wait for the slots of a partition at capacity is part of the wait for that capacity.
-		if c.overloadStart = (time.Time{}); isAtCapacity() {
+		if !isAtCapacity() {
+			c.overloadStart = time.Time{}
+		} else if c.overloadStart.IsZero() {
 			c.overloadStart = time.Now()
 		}
 		select {
@@ -51,7 +53,7 @@ func (c *call) acquireSlot(ctx context.Context, start time.Time, hasPartition bo
 			c.slotPool = reserved
 			return nil
 		case <-time.After(c.client.config.OverloadTimeout):
-			if !c.overloadStart.IsZero() && isAtCapacity() {
+			if !c.overloadStart.IsZero() && isAtCapacity() && time.Since(c.overloadStart) >= c.getMaxOverloadWait() {
 				return errBacklogged
 			}
 		case <-ctx.Done():
