@@ -40,6 +40,6 @@ The timeout and the deletion of the order were measured only together.
 
 - An overloaded partition's receipts take about 1 s, since its calls leave oldest first.
 - An attempt that a node admits at the end of the wait can take 1.4 s more, the node's own timeout.
-- After a gap of several seconds, new calls are refused while the earlier ones drain.
+- An overload that follows an outage [waits longer](bugs/outage_becomes_refusals.md), for up to ten times its duration.
 - One goroutine that calls `SubmitAsync` for all partitions blocks once one partition holds all of its slots.
-- The TypeScript client does not know a request's partition, so one that is down can still take all of `maxInFlight`.
+- The TypeScript client learns a request's partition [only from a failure](bugs/typescript_partition_takes_all_slots.md), so first attempts share its sockets.

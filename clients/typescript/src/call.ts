@@ -1,8 +1,11 @@
 import type { RetryBudgets } from "./budget.js";
+import { maxLimit } from "./config.js";
 import type { HTTPRequest, HTTPResponse } from "./connection.js";
 import { isErrorCode, isRetryableCode, QuorateError, type ErrorCode } from "./errors.js";
 import { isObject, parseJSON } from "./json.js";
 import type { Node, NodeSet } from "./nodes.js";
+import type { OutageTracker } from "./outages.js";
+import type { Slots } from "./slots.js";
 
 const initialBackoffMs = 10;
 const maxBackoffMs = 500;
@@ -16,6 +19,16 @@ interface Failure {
   isExcessLoad?: boolean;
 }
 
+/** What the calls of one client share. */
+export interface CallContext {
+  nodes: NodeSet;
+  budgets: RetryBudgets;
+  outages: OutageTracker;
+  slots: Slots<Call>;
+  attemptTimeoutMs: number;
+  overloadTimeoutMs: number;
+}
+
 /** One command or read with its retries. It has at most one attempt at a time. */
 export class Call {
   /** Set before the first attempt of a command. */
@@ -25,11 +38,12 @@ export class Call {
   /** Defers the timeout of the call to the end of the current attempt. */
   isDownloading = false;
   readonly #nodes: NodeSet;
-  readonly #budgets: RetryBudgets;
+  readonly #context: CallContext;
+  readonly #startMs = performance.now();
+  /** The home partition, once a node has named it. */
+  #partition: number | undefined;
   /** The code and the partition of the last failure, if a node has named a partition. */
   #budgetKey: string | undefined;
-  readonly #attemptTimeoutMs: number;
-  readonly #overloadTimeoutMs: number;
   /** Set by the first failure. Infinity after any but excess load, so that an outage only delays the call. */
   #overloadDeadlineMs: number | undefined;
   #failureCount = 0;
@@ -42,11 +56,9 @@ export class Call {
   #isAttemptInFlight = false;
   #interruptWait: ((reason: Error) => void) | undefined;
 
-  constructor(nodes: NodeSet, budgets: RetryBudgets, attemptTimeoutMs: number, overloadTimeoutMs: number) {
-    this.#overloadTimeoutMs = overloadTimeoutMs;
-    this.#budgets = budgets;
-    this.#nodes = nodes;
-    this.#attemptTimeoutMs = attemptTimeoutMs;
+  constructor(context: CallContext) {
+    this.#context = context;
+    this.#nodes = context.nodes;
   }
 
   cancel(reason: Error): void {
@@ -92,7 +104,7 @@ export class Call {
         request.headers["quorate-node-url"] = node.connection.asciiURL;
         request.headers["quorate-renewable-id"] = String(this.isIdRenewable && !this.#mayHaveExecuted);
       }
-      const exchange = node.connection.sendRequest(request, this.#attemptTimeoutMs);
+      const exchange = node.connection.sendRequest(request, this.#context.attemptTimeoutMs);
       this.#interruptWait = exchange.cancel;
       this.#isAttemptInFlight = true;
       const outcome = await exchange.outcome;
@@ -105,7 +117,8 @@ export class Call {
         try {
           if (outcome.status === 200) {
             const value = decode(outcome);
-            this.#budgets.getBudget(this.#budgetKey).recordSuccess(this.#failureCount > 0);
+            this.#context.budgets.getBudget(this.#budgetKey).recordSuccess(this.#failureCount > 0);
+            this.#context.outages.recordSuccess(this.#partition);
             return value;
           }
           failure = parseProblem(outcome);
@@ -126,6 +139,7 @@ export class Call {
       }
       const partition = "error" in outcome ? undefined : parsePartition(outcome);
       this.#budgetKey = partition === undefined ? undefined : `${failure.code}/${partition}`;
+      this.#partition ??= partition;
       await this.#recordFailure(failure);
     }
   }
@@ -148,19 +162,25 @@ export class Call {
     this.#lastFailure = failure;
     this.#mayHaveExecuted ||= failure.code === "outcome_unknown";
     if (!isRetryableCode(failure.code) || this.#cancellation) throw this.#createFinalError();
+    const { budgets, outages, slots, overloadTimeoutMs } = this.#context;
+    if (!failure.isExcessLoad) outages.recordFailure(this.#partition, this.#startMs);
+    if (this.#partition !== undefined && !slots.tryMoveToPartition(this, this.#partition)) {
+      this.cancel(new Error(`the calls that wait for partition ${this.#partition} have reached their share of maxInFlight`));
+      throw this.#createFinalError();
+    }
     const backoffMs = Math.min(initialBackoffMs * 2 ** this.#failureCount++, maxBackoffMs) * (0.5 + Math.random() / 2);
     this.#cancelRefusedCommandInMargin();
     const delayMs = (failure.retryAfterMs ?? 0) * (1 + Math.random() / 4) + backoffMs;
-    this.#overloadDeadlineMs ??= performance.now() + this.#overloadTimeoutMs;
+    this.#overloadDeadlineMs ??= performance.now() + overloadTimeoutMs;
     if (!failure.isExcessLoad || this.#mayHaveExecuted) this.#overloadDeadlineMs = Infinity;
-    const maxBudgetWaitMs = this.#overloadDeadlineMs - performance.now() - delayMs;
+    const maxBudgetWaitMs = this.#overloadDeadlineMs + outages.getQueueDelayMs(this.#partition) - performance.now() - delayMs;
     if (maxBudgetWaitMs < 0) throw this.#createFinalError();
     let timer: NodeJS.Timeout | undefined;
     const delay = new Promise((resolve) => (timer = setTimeout(resolve, delayMs)));
     await this.#waitFor(delay).finally(() => clearTimeout(timer));
-    const turn = this.#budgets.getBudget(this.#budgetKey).requestRetry();
+    const turn = budgets.getBudget(this.#budgetKey).requestRetry();
     const expiry = new Promise((_, reject) => {
-      if (maxBudgetWaitMs < Infinity) timer = setTimeout(() => reject(this.#createFinalError()), maxBudgetWaitMs);
+      if (maxBudgetWaitMs <= maxLimit) timer = setTimeout(() => reject(this.#createFinalError()), maxBudgetWaitMs);
     });
     await this.#waitFor(Promise.race([turn.granted, expiry])).finally(() => {
       clearTimeout(timer);

@@ -1,7 +1,7 @@
 import { setTimeout as sleepFor } from "node:timers/promises";
 import { isSpanContextValid, trace } from "@opentelemetry/api";
 import { RetryBudgets } from "./budget.js";
-import { Call } from "./call.js";
+import { Call, type CallContext } from "./call.js";
 import { isUUIDv7 } from "./clock.js";
 import { validateLimit, type ClientConfig } from "./config.js";
 import type { HTTPRequest, HTTPResponse } from "./connection.js";
@@ -11,9 +11,11 @@ import { decodePage, feedPollDelayMs, formatPagePath, maxFeedWaitMs, type Change
 import { formatJobPath, type Job, type JobAction, type JobFailureList, type JobKey, type JobPage } from "./jobs.js";
 import { isObject, parseJSON, stringifyJSON, type JSONObject } from "./json.js";
 import { NodeSet } from "./nodes.js";
+import { OutageTracker } from "./outages.js";
 import { parseProof } from "./proof/document.js";
 import { TrustRoot, type Expectation, type VerifiedProof } from "./proof/trust-root.js";
 import type { Session } from "./session.js";
+import { Slots } from "./slots.js";
 
 const maxRequestBytes = 1 << 20;
 
@@ -54,21 +56,20 @@ export class Client {
   #authorization: string;
   readonly #trustRoot: TrustRoot | undefined;
   readonly #timeoutMs: number;
-  readonly #attemptTimeoutMs: number;
-  readonly #overloadTimeoutMs: number;
   readonly #maxInFlight: number;
-  readonly #budgets = new RetryBudgets();
-  readonly #calls = new Set<Call>();
+  readonly #context: CallContext;
   #isClosed = false;
 
   constructor(config: ClientConfig) {
     this.#authorization = formatAuthorization(config.token);
     this.#trustRoot = config.trustRoot === undefined ? undefined : new TrustRoot(config.trustRoot);
     this.#timeoutMs = validateLimit("timeoutMs", config.timeoutMs ?? 30_000);
-    this.#attemptTimeoutMs = validateLimit("attemptTimeoutMs", config.attemptTimeoutMs ?? 5000);
-    this.#overloadTimeoutMs = validateLimit("overloadTimeoutMs", config.overloadTimeoutMs ?? 1500);
+    const attemptTimeoutMs = validateLimit("attemptTimeoutMs", config.attemptTimeoutMs ?? 5000);
+    const overloadTimeoutMs = validateLimit("overloadTimeoutMs", config.overloadTimeoutMs ?? 1500);
     this.#maxInFlight = validateLimit("maxInFlight", config.maxInFlight ?? 16_384);
     this.#nodes = new NodeSet(config.urls, config.certificateAuthority);
+    const slots = new Slots<Call>(this.#maxInFlight);
+    this.#context = { nodes: this.#nodes, budgets: new RetryBudgets(), outages: new OutageTracker(), slots, attemptTimeoutMs, overloadTimeoutMs };
   }
 
   /** Replaces the token of the calls that begin from now on. Call it at least `timeoutMs` before an OIDC token expires. */
@@ -185,7 +186,7 @@ export class Client {
   /** Ends unfinished calls and closes the sockets. An idle client does not keep the process alive. */
   close(): void {
     this.#isClosed = true;
-    for (const call of this.#calls) call.cancel(new Error("client is closed"));
+    for (const call of this.#context.slots.listHolders()) call.cancel(new Error("client is closed"));
     this.#nodes.close();
   }
 
@@ -221,22 +222,22 @@ export class Client {
   /** commandId is the caller's. Every refusal names it, since an earlier call may have executed it. */
   async #runCall<Value>({ signal, timeoutMs = this.#timeoutMs }: CallOptions, run: (call: Call) => Promise<Value>, commandId?: string): Promise<Value> {
     if (this.#isClosed) throw new QuorateError("unavailable", "client is closed", { commandId });
-    if (this.#calls.size >= this.#maxInFlight) {
-      throw new QuorateError("overloaded", `client has ${this.#calls.size} unfinished calls, the limit of maxInFlight`, { commandId });
+    validateLimit("timeoutMs", timeoutMs);
+    const call = new Call(this.#context);
+    if (!this.#context.slots.tryAcquire(call)) {
+      throw new QuorateError("overloaded", `client has ${this.#maxInFlight} unfinished calls, the limit of maxInFlight`, { commandId });
     }
-    const call = new Call(this.#nodes, this.#budgets, this.#attemptTimeoutMs, this.#overloadTimeoutMs);
     call.commandId = commandId;
-    call.startTimeout(validateLimit("timeoutMs", timeoutMs));
+    call.startTimeout(timeoutMs);
     const abortCall = () => call.cancel(new Error("call was aborted", { cause: signal?.reason }));
-    if (signal?.aborted) abortCall();
-    signal?.addEventListener("abort", abortCall);
-    this.#calls.add(call);
     try {
+      if (signal?.aborted) abortCall();
+      signal?.addEventListener("abort", abortCall);
       return await run(call);
     } finally {
-      this.#calls.delete(call);
-      signal?.removeEventListener("abort", abortCall);
+      this.#context.slots.release(call);
       call.stopTimeout();
+      signal?.removeEventListener("abort", abortCall);
     }
   }
 }

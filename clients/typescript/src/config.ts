@@ -12,12 +12,12 @@ export interface ClientConfig {
   attemptTimeoutMs?: number | undefined;
   /** The limit of a call's wait for capacity, after which it fails with `overloaded`. Default: 1,500. */
   overloadTimeoutMs?: number | undefined;
-  /** The limit of unfinished calls; further ones fail with `overloaded`. Default: 16,384. */
+  /** The limit of unfinished calls; further ones fail with `overloaded`. Those that retry at a partition have as many again. Default: 16,384. */
   maxInFlight?: number | undefined;
 }
 
 /** The longest delay that setTimeout supports. */
-const maxLimit = 2 ** 31 - 1;
+export const maxLimit = 2 ** 31 - 1;
 
 export function validateLimit(name: string, value: number): number {
   if (!(value >= 1 && value <= maxLimit)) throw new RangeError(`${name} is ${value}, expected 1 to ${maxLimit}`);

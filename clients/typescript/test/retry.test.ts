@@ -325,3 +325,31 @@ test("overloadTimeoutMs does not end a call that has met an outage", async (cont
     await client.submit("m", "c", {});
   }
 });
+
+test("a call that begins after an outage waits for the calls of that outage", async (context) => {
+  const replies: Reply[] = [(response, request) => refuseWith(503, "unavailable")(response.setHeader("quorate-partition", 1), request)];
+  const { client, attempts } = await startNodes(context, replies, { timeoutMs: 300_000, overloadTimeoutMs: 1 }, [0]);
+  const earlier = client.submit("m", "c", {});
+  await waitUntil("the outage has lasted 3 s", () => attempts.length > 0 && attempts.at(-1)!.timeMs - attempts[0]!.timeMs > 3000);
+  let laterCount = 0;
+  replies[0] = (response, request) =>
+    (request.url!.endsWith("/later") && laterCount++ === 0 ? refuseExcessLoad : sendReceipt)(response.setHeader("quorate-partition", 1), request);
+  await Promise.all([earlier, client.submit("m", "later", {})]);
+});
+
+test("a partition that is down leaves slots to the others, and to their retries", async (context) => {
+  const maxInFlight = 4;
+  let healthyCount = 0;
+  const refuseOnePartition: Reply = (response, request) => {
+    const isStopped = request.url!.endsWith("/stopped");
+    (isStopped || healthyCount++ === 0 ? refuseWith(503, "unavailable") : sendReceipt)(response.setHeader("quorate-partition", Number(isStopped)), request);
+  };
+  const { client, attempts } = await startNodes(context, [refuseOnePartition], { timeoutMs: 300_000, maxInFlight }, [0]);
+  const ids: string[] = [];
+  for (let index = 0; index < maxInFlight; index++) ids.push(await client.createCommandId());
+  for (const id of ids) client.submit("m", "stopped", {}, { id }).catch(() => {});
+  await waitUntil("each call has retried", () => ids.every((id) => attempts.filter((attempt) => attempt.id === id).length >= 2));
+  await assert.rejects(client.submit("m", "stopped", {}), { code: "unavailable", message: /partition 1 .* maxInFlight/ });
+  await client.submit("m", "healthy", {});
+  assert.equal(healthyCount, 2);
+});
