@@ -37,6 +37,8 @@ export class Call {
   isIdRenewable = false;
   /** Defers the timeout of the call to the end of the current attempt. */
   isDownloading = false;
+  /** Exempts the call from overloadTimeoutMs. */
+  isPaced = false;
   readonly #nodes: NodeSet;
   readonly #context: CallContext;
   readonly #startMs = performance.now();
@@ -172,7 +174,7 @@ export class Call {
     this.#cancelRefusedCommandInMargin();
     const delayMs = (failure.retryAfterMs ?? 0) * (1 + Math.random() / 4) + backoffMs;
     this.#overloadDeadlineMs ??= performance.now() + overloadTimeoutMs;
-    if (!failure.isExcessLoad || this.#mayHaveExecuted) this.#overloadDeadlineMs = Infinity;
+    if (!failure.isExcessLoad || this.#mayHaveExecuted || this.isPaced) this.#overloadDeadlineMs = Infinity;
     const maxBudgetWaitMs = this.#overloadDeadlineMs + outages.getQueueDelayMs(this.#partition) - performance.now() - delayMs;
     if (maxBudgetWaitMs < 0) throw this.#createFinalError();
     let timer: NodeJS.Timeout | undefined;

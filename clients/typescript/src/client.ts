@@ -194,10 +194,16 @@ export class Client {
     return this.#runCall(options, (call) => call.sendUntilAnswered({ path, headers: { authorization: this.#authorization } }, ({ body }) => decode(body)));
   }
 
-  /** A page does not time out while it keeps arriving: over a slow link, each retry would time out too. */
+  /**
+   * A page does not time out while it keeps arriving: over a slow link, each retry would time out too.
+   * It also waits out a tenant's rate, which every reader that is behind exceeds.
+   */
   #fetchPage<Value>(path: string, options: CallOptions, decode: (body: string) => Value): Promise<Value> {
     const headers = { authorization: this.#authorization };
-    return this.#runCall(options, (call) => call.sendUntilAnswered({ path, headers, onProgress: () => (call.isDownloading = true) }, ({ body }) => decode(body)));
+    return this.#runCall(options, (call) => {
+      call.isPaced = true;
+      return call.sendUntilAnswered({ path, headers, onProgress: () => (call.isDownloading = true) }, ({ body }) => decode(body));
+    });
   }
 
   #buildRequest(call: Call, path: string, request: object | string, options: HandlerOptions): HTTPRequest {

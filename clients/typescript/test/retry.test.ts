@@ -353,3 +353,9 @@ test("a partition that is down leaves slots to the others, and to their retries"
   await client.submit("m", "healthy", {});
   assert.equal(healthyCount, 2);
 });
+
+test("a page of the feed waits out a tenant's rate", async (context) => {
+  const sendPage: Reply = (response) => response.end('{"records": [], "cursor": "next"}');
+  const { client } = await startNodes(context, [refuseExcessLoad, refuseExcessLoad, sendPage], { overloadTimeoutMs: 1 });
+  assert.equal((await client.readChanges({ partition: 0, from: "start" })).cursor, "next");
+});
