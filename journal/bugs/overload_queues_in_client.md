@@ -8,4 +8,4 @@
 
 **Fix.** [A wait for capacity has a timeout of its own](../overload-timeout.md). A program that submits a larger burst than a second's capacity must raise it, or retry.
 
-**Test.** `TestLastingOverloadIsRefusedWithinTwoSecondsAndKeepsGoodput` and `TestExcessLoadEndsAsOverloadedBeforeTheRequestTimeout` in `client`, and the last two of `clients/typescript/test/retry.test.ts`.
+**Test.** `TestLastingOverloadIsRefusedWithinTwoSecondsAndKeepsGoodput` and `TestExcessLoadEndsAsOverloadedBeforeTheRequestTimeout` in `client`, and those of `overloadTimeoutMs` in `clients/typescript/test/retry.test.ts`.

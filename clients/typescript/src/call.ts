@@ -174,7 +174,8 @@ export class Call {
     this.#cancelRefusedCommandInMargin();
     const delayMs = (failure.retryAfterMs ?? 0) * (1 + Math.random() / 4) + backoffMs;
     this.#overloadDeadlineMs ??= performance.now() + overloadTimeoutMs;
-    if (!failure.isExcessLoad || this.#mayHaveExecuted || this.isPaced) this.#overloadDeadlineMs = Infinity;
+    const mustResolveOutcome = this.commandId !== undefined && this.#mayHaveExecuted;
+    if (!failure.isExcessLoad || mustResolveOutcome || this.isPaced) this.#overloadDeadlineMs = Infinity;
     const maxBudgetWaitMs = this.#overloadDeadlineMs + outages.getQueueDelayMs(this.#partition) - performance.now() - delayMs;
     if (maxBudgetWaitMs < 0) throw this.#createFinalError();
     let timer: NodeJS.Timeout | undefined;

@@ -359,3 +359,9 @@ test("a page of the feed waits out a tenant's rate", async (context) => {
   const { client } = await startNodes(context, [refuseExcessLoad, refuseExcessLoad, sendPage], { overloadTimeoutMs: 1 });
   assert.equal((await client.readChanges({ partition: 0, from: "start" })).cursor, "next");
 });
+
+test("excess load ends a query at overloadTimeoutMs, although no node reports a direct request", async (context) => {
+  const refuseQuery: Reply = (response, request) => refuseWith(429, "overloaded", "0", false)(response.setHeader("quorate-excess-load", "true"), request);
+  const { client } = await startNodes(context, [refuseQuery], { overloadTimeoutMs: 100 });
+  await assert.rejects(client.query("m", "q", {}), (error: Error & { code: string }) => error.code === "overloaded" && error.cause === undefined);
+});
