@@ -976,3 +976,16 @@ A model that wrote none of these changes read them. It planted no faults.
 | The tests of a slow region, a lossy region and the control leader no longer expect a failure | As strict. Each requires the former check, with the same faults and durations. That of the control leader now also requires that there is one. |
 | The nodes of `topology/load_test.go` report a delay, of 20 ms at the share from which they count as overloaded | As strict. No assertion changed, and the delay grows so fast that it prevents almost no move that the shares permit. Only `load_latency_test.go` has busy nodes that answer promptly. No test checks that placement settles while the delay is near its threshold. |
 | The simulator delays the gossip of the machine with foreign load by up to 13 ms | Necessary, since no leader would move by load without a delay. It changes no invariant and draws no random number, but shifts every seed. Other messages of that machine are as fast as before. |
+
+## Second reading of the clients' overload timeout, and of checkpoints in a drain
+
+A model that wrote none of these changes read them. It planted no faults.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `TestPartitionsThatShareABottleneckShareTheWait` and `TestLastingOverloadKeepsGoodput` became one test | Deliberately replaced behaviour. The bounds on goodput and p99 are stricter. No test bounds the busiest partition's share of the refusals, which nothing promises. | None |
+| Two tests of the order across partitions are deleted | Their code is deleted too. The bound on a spare partition's delay is stricter. | None |
+| The tests of the backlog raise `OverloadTimeout` | As strict. They test its order, and other tests cover the timeout. | None |
+| `TestCommandsBegunDuringAColdStartRunOnce` raises `OverloadTimeout` | **Weaker.** It hid that [an outage caused refusals](bugs/outage_becomes_refusals.md). Its load can exceed a busy machine's capacity, where a refusal is right. | `client/outage_test.go` requires no refusal with the default, in virtual time. |
+| The clients of `localcluster`, the checker and `startDevBinary` raise `OverloadTimeout` | As strict as before, since 30 s was the limit then. They do not show what the default refuses. The checker's recorded requests are single attempts, and so unchanged. | The same tests |
+| The storage and dedup changes | They only add tests. | None |

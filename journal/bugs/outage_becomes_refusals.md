@@ -2,7 +2,8 @@
 
 `outage_becomes_refusals`. **Found by** the model that added the [overload timeout](../overload-timeout.md), and by a model tester.
 
-**How it showed.** In the client's load model at 80% of capacity, an outage of 2 s ended 1,792 later calls as `overloaded`.
+**How it showed.** On three nodes at 100 commands a second, a pause of 5 s of both followers, or of all nodes, ended 129 and 109 of 1,600 calls as `overloaded`. With the fix, none did.
+In the client's load model at 80% of capacity, an outage of 2 s ended 1,792 later calls as `overloaded`.
 An outage that began while calls waited for capacity, and in which no node answered, ended 8,778.
 
 **Cause.** Only the calls that had failed in the outage were exempt from the timeout. Those behind them counted their wait as excess load.
