@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,15 +14,15 @@ import (
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
-// limitBandwidth gives each connection between zone and another zone bytesPerSecond in each direction.
-func (c *regionCluster) limitBandwidth(zone string, bytesPerSecond int) {
+// limitBandwidth gives each connection between one of zones and another zone bytesPerSecond in each direction.
+func (c *regionCluster) limitBandwidth(bytesPerSecond int, zones ...string) {
 	type connection struct {
 		from, to group.NodeID
 		lane     network.Lane
 	}
 	idleTimes := map[connection]time.Duration{}
 	c.getTransmissionDelay = func(from, to group.NodeID, lane network.Lane, byteCount int) time.Duration {
-		if (getZone(from) == zone) == (getZone(to) == zone) {
+		if getZone(from) == getZone(to) || !slices.Contains(zones, getZone(from)) && !slices.Contains(zones, getZone(to)) {
 			return 0
 		}
 		key, now := connection{from, to, lane}, c.scheduler.GetElapsed()
@@ -36,7 +37,7 @@ func TestLeadersLeaveARegionWithNarrowLinks(t *testing.T) {
 	// checkLatency judges the last command, which region b sends once the fault has lasted for regionFaultDuration.
 	checkLatency := func(narrowZone string) error {
 		c := startClusterLedFromRegionA(t)
-		c.limitBandwidth(narrowZone, bytesPerSecond)
+		c.limitBandwidth(bytesPerSecond, narrowZone)
 		var isTimely bool
 		for range regionFaultDuration/sendInterval + 1 {
 			request, deadline := c.newSingleCommand(), c.scheduler.GetElapsed()+maxLatency
@@ -54,4 +55,28 @@ func TestLeadersLeaveARegionWithNarrowLinks(t *testing.T) {
 	}
 	require.NoError(t, checkLatency("c"))
 	knownbug.ExpectFailure(t, "narrow_region_keeps_leaders", func() error { return checkLatency("a") })
+}
+
+func TestBurstMovesNoLeaderIfAllLinksHaveTheSameBandwidth(t *testing.T) {
+	t.Parallel()
+	const commandCount, payloadBytes = 8, 200_000
+	checkLeader := func(bytesPerSecond int) error {
+		c := startClusterLedFromRegionA(t)
+		c.limitBandwidth(bytesPerSecond, "a", "b", "c")
+		leader := c.getLeader(0)
+		for partition := range group.ID(2) {
+			for range commandCount {
+				request := c.newSingleCommand()
+				request.GetCommand().Payload = make([]byte, payloadBytes)
+				request.GetCommand().Home = []string{"account:home", "account:other"}[partition]
+				c.getLeader(partition).Handle(request, func(*wire.Response) {})
+			}
+		}
+		if c.scheduler.RunUntil(5*time.Second, func() bool { return c.getLeader(0) != leader }) {
+			return fmt.Errorf("node %v has given up partition 0 at %d bytes a second", leader.id, bytesPerSecond)
+		}
+		return nil
+	}
+	require.NoError(t, checkLeader(10_000_000))
+	knownbug.ExpectFailure(t, "burst_moves_sound_leader", func() error { return checkLeader(500_000) })
 }
