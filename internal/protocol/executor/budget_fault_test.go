@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // limitConcurrency leaves the nodes no concurrency without a lease.
@@ -135,4 +137,71 @@ func TestLeaderAtADistanceFromTheCoordinatorGetsItsLease(t *testing.T) {
 	c.addPartition(50_000).electLeader(c.nodes[4])
 	c.RunFor(5 * time.Second)
 	require.Greater(t, c.measureCallRate(10*time.Second), 900.0)
+}
+
+func TestCallsOfARestartedNodeCountUntilTheyEnd(t *testing.T) {
+	// Node 1 is the coordinator. Its new process knows neither its predecessor's calls nor those of an isolated node.
+	for _, test := range []struct{ restarted, isolated group.NodeID }{{5, 0}, {1, 0}, {1, 5}} {
+		for _, downtime := range []time.Duration{10 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
+			c := newTestCluster(t, 1, 5, limitConcurrency)
+			c.settings.LatencyMilliseconds = 4000
+			c.RunFor(time.Second)
+			for _, node := range c.nodes {
+				c.addPartition(1000).electLeader(node)
+			}
+			c.RunFor(9 * time.Second)
+			c.isLinkDown = func(from, to group.NodeID) bool { return from == test.isolated || to == test.isolated }
+			restarted := c.nodes[test.restarted-1]
+			restarted.killProcess()
+			c.partitions[test.restarted-1].deposeLeader()
+			c.RunFor(downtime)
+			restarted.startProcess()
+			c.partitions[test.restarted-1].electLeader(restarted)
+			c.RunFor(20 * time.Second)
+			require.Equal(t, []int{50, 50}, []int{c.peakInFlightCount, c.inFlightCount}, "%+v, downtime %s", test, downtime)
+		}
+	}
+}
+
+func TestCoordinatorThatKeepsRestartingRenewsNoCalls(t *testing.T) {
+	c := newTestCluster(t, 1, 5, limitConcurrency)
+	c.settings.LatencyMilliseconds = 200
+	p := c.addPartition(50_000)
+	p.electLeader(c.nodes[0])
+	c.RunFor(3 * time.Second)
+	p.deposeLeader()
+	for range 10 {
+		c.nodes[0].killProcess()
+		c.RunFor(500 * time.Millisecond)
+		c.nodes[0].startProcess()
+		c.RunFor(1500 * time.Millisecond)
+	}
+	p.electLeader(c.nodes[2])
+	c.RunFor(time.Second)
+	require.Greater(t, c.measureCallRate(2*time.Second), 200.0)
+}
+
+func TestKnownBugCrashOfAllNodesForgetsTheirCalls(t *testing.T) {
+	c := newTestCluster(t, 1, 3, limitConcurrency)
+	c.settings.LatencyMilliseconds = 4000
+	p := c.addPartition(1000)
+	p.electLeader(c.nodes[0])
+	c.RunFor(2 * time.Second)
+	require.Equal(t, 50, c.inFlightCount)
+	for _, node := range c.nodes {
+		node.killProcess()
+	}
+	p.deposeLeader()
+	c.RunFor(100 * time.Millisecond)
+	for _, node := range c.nodes {
+		node.startProcess()
+	}
+	p.electLeader(c.nodes[0])
+	c.RunFor(4 * time.Second)
+	knownbug.ExpectFailure(t, "concurrency_exceeded_after_restart", func() error {
+		if c.peakInFlightCount > 50 {
+			return fmt.Errorf("%d calls are in flight, limit is 50", c.peakInFlightCount)
+		}
+		return nil
+	})
 }

@@ -85,7 +85,9 @@ type pool struct {
 	requestTimeout time.Duration
 	callsByNode    map[group.NodeID]reportedCalls
 	announcedCalls []*budgetpb.NodeCalls
-	// absentCallCount is the sum over the nodes that are no members.
+	// endedCalls are those of processes whose nodes have restarted, by incarnation.
+	endedCalls map[uint64]reportedCalls
+	// absentCallCount is the sum over endedCalls and the nodes that are no members.
 	absentCallCount uint32
 }
 
@@ -93,8 +95,9 @@ type pool struct {
 // only while they hold a majority of all replicas, so the two sides of a network partition
 // cannot both spend a pool, and it grants only what no member holds.
 type coordinator struct {
-	nodeID group.NodeID
-	loop   loop.Loop
+	nodeID    group.NodeID
+	loop      loop.Loop
+	startTime time.Duration
 	// replicaCounts has every node. A drained one has no replica, and is not needed for a majority.
 	replicaCounts     map[group.NodeID]int
 	totalReplicaCount int
@@ -105,11 +108,11 @@ type coordinator struct {
 }
 
 func newCoordinator(nodeID group.NodeID, cluster *config.Cluster, l loop.Loop) *coordinator {
-	c := &coordinator{nodeID: nodeID, loop: l, pools: make([]pool, len(cluster.Gateways)), membersByID: map[group.NodeID]*member{}}
+	c := &coordinator{nodeID: nodeID, loop: l, startTime: l.GetElapsed(), pools: make([]pool, len(cluster.Gateways)), membersByID: map[group.NodeID]*member{}}
 	for index, gateway := range cluster.Gateways {
 		c.pools[index] = pool{
 			gateway: gateway.Name, requestTimeout: time.Duration(gateway.RequestTimeout),
-			callsByNode: map[group.NodeID]reportedCalls{},
+			callsByNode: map[group.NodeID]reportedCalls{}, endedCalls: map[uint64]reportedCalls{},
 		}
 	}
 	replicaCounts := map[group.NodeID]int{}
@@ -160,12 +163,13 @@ func (c *coordinator) handleReport(from group.NodeID, report *budgetpb.BudgetMes
 		}
 		source, destination := &c.pools[index], &sender.accounts[index]
 		source.recordUsage(destination, usage)
+		c.learnEarlierCalls(source, sender, usage)
 		if destination.hasTarget && c.hasMajority {
 			answer.Grants = append(answer.Grants, &budgetpb.Grant{
 				Gateway: usage.Gateway, Share: source.grantShare(destination).encodeShare(), Calls: source.announcedCalls, Coordinator: uint32(c.nodeID),
 			})
 		}
-		source.recordCalls(from, usage, destination.held, sender.reportTime)
+		source.recordCalls(sender, usage, destination.held)
 	}
 	return answer
 }

@@ -69,8 +69,10 @@ type Dispatcher struct {
 	reportSequence   uint64
 	reportTime       time.Duration
 	awaitingGrant    bool
-	relay            relaySelection
-	drain            drainState
+	// mayCoordinatorBeNew is true from a peer's end or return until the next report.
+	mayCoordinatorBeNew bool
+	relay               relaySelection
+	drain               drainState
 	// delegates is keyed by the node whose sends each makes.
 	delegates map[group.NodeID]*delegate
 }
@@ -114,7 +116,10 @@ func (d *Dispatcher) Receive(from group.NodeID, payload []byte) {
 
 // NotifyDisconnect ends the lease of peer without waiting for it to expire.
 func (d *Dispatcher) NotifyDisconnect(peer group.NodeID) {
-	d.config.Loop.Post(func() { d.coordinator.removeMember(peer) })
+	d.config.Loop.Post(func() {
+		d.mayCoordinatorBeNew = true
+		d.coordinator.removeMember(peer)
+	})
 }
 
 func (d *Dispatcher) getLimiter(gateway string) *limiter {
@@ -143,7 +148,7 @@ func (d *Dispatcher) handleMessage(from group.NodeID, message *budgetpb.BudgetMe
 	case budgetpb.MessageType_MESSAGE_TYPE_PONG:
 		for index, peer := range d.coordinators[:d.coordinatorIndex] {
 			if peer == from {
-				d.coordinatorIndex, d.awaitingGrant = index, false
+				d.coordinatorIndex, d.awaitingGrant, d.mayCoordinatorBeNew = index, false, true
 			}
 		}
 	default:
@@ -204,10 +209,14 @@ func (d *Dispatcher) sendReport() {
 		Type: budgetpb.MessageType_MESSAGE_TYPE_REPORT, Incarnation: d.incarnation, Sequence: d.reportSequence,
 	}
 	hasCalls := false
-	for _, target := range d.limiters {
+	for index, target := range d.limiters {
 		usage := target.collectUsage()
+		if d.mayCoordinatorBeNew || d.relay.directReportCount > 0 {
+			usage.KnownCalls = d.coordinator.encodeCalls(&d.coordinator.pools[index], d.reportTime)
+		}
 		report.Usages, hasCalls = append(report.Usages, usage), hasCalls || usage.InFlightCount > 0
 	}
+	d.mayCoordinatorBeNew = false
 	d.drain.recordReport(hasCalls)
 	for range d.coordinators {
 		if d.sendMessage(d.coordinators[d.coordinatorIndex], report) {

@@ -47,3 +47,14 @@ func TestRanksFollowAZoneThatIsAddedWhileAnotherIsLost(t *testing.T) {
 	}
 	require.Equal(t, zones[:1], ListLeaderZones(c.Topology))
 }
+
+func TestDeathOfTheOnlyVoterOfAZoneIsNoFaultOfThatZone(t *testing.T) {
+	c := newTestCluster(t, 6, 8)
+	// Nodes 3 and 4 form one zone.
+	c.liveness[3] = Dead
+	observation := c.observe()
+	observation.Groups = []*GroupReport{{Voters: []uint32{1, 3, 5}, CurrentNodes: []uint32{1, 5}}}
+	tally := tallyZones(c.Topology, observation)[FindNode(c.Topology, 3).Zone]
+	require.Equal(t, []int{2, 1}, []int{tally.nodeCount, tally.laggingVoterCount})
+	require.False(t, tally.isFaulty())
+}

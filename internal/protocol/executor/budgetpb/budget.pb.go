@@ -157,8 +157,10 @@ type Usage struct {
 	InFlightCount uint32 `protobuf:"varint,5,opt,name=in_flight_count,json=inFlightCount,proto3" json:"in_flight_count,omitempty"`
 	// The concurrency of its last lease, even if that has expired.
 	LastLeasedConcurrency uint32 `protobuf:"varint,6,opt,name=last_leased_concurrency,json=lastLeasedConcurrency,proto3" json:"last_leased_concurrency,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// What it knows of the calls of all nodes. It is set only if the coordinator may have restarted.
+	KnownCalls    []*NodeCalls `protobuf:"bytes,7,rep,name=known_calls,json=knownCalls,proto3" json:"known_calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -233,15 +235,27 @@ func (x *Usage) GetLastLeasedConcurrency() uint32 {
 	return 0
 }
 
+func (x *Usage) GetKnownCalls() []*NodeCalls {
+	if x != nil {
+		return x.KnownCalls
+	}
+	return nil
+}
+
 // NodeCalls repeats the Usage.in_flight_count of a node.
 type NodeCalls struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	InFlightCount uint32                 `protobuf:"varint,2,opt,name=in_flight_count,json=inFlightCount,proto3" json:"in_flight_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is 0 if the node has restarted since.
+	Node          uint32 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	InFlightCount uint32 `protobuf:"varint,2,opt,name=in_flight_count,json=inFlightCount,proto3" json:"in_flight_count,omitempty"`
 	// The calls that it may start without another report. The coordinator's include what it has not granted.
-	SlotCount     uint32 `protobuf:"varint,3,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlotCount uint32 `protobuf:"varint,3,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	// That of the node's report, or 0 from an earlier release.
+	Incarnation uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The time until the calls have ended, or 0 if the node still reports.
+	RemainingNanos uint64 `protobuf:"varint,5,opt,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeCalls) Reset() {
@@ -291,6 +305,20 @@ func (x *NodeCalls) GetInFlightCount() uint32 {
 func (x *NodeCalls) GetSlotCount() uint32 {
 	if x != nil {
 		return x.SlotCount
+	}
+	return 0
+}
+
+func (x *NodeCalls) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *NodeCalls) GetRemainingNanos() uint64 {
+	if x != nil {
+		return x.RemainingNanos
 	}
 	return 0
 }
@@ -460,19 +488,23 @@ const file_internal_protocol_executor_budgetpb_budget_proto_rawDesc = "" +
 	"0internal/protocol/executor/budgetpb/budget.proto\x12\x11quorate.budget.v1\"Y\n" +
 	"\x05Share\x12.\n" +
 	"\x13requests_per_second\x18\x01 \x01(\x01R\x11requestsPerSecond\x12 \n" +
-	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xfb\x01\n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xba\x02\n" +
 	"\x05Usage\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12,\n" +
 	"\x04held\x18\x02 \x01(\v2\x18.quorate.budget.v1.ShareR\x04held\x120\n" +
 	"\x06demand\x18\x03 \x01(\v2\x18.quorate.budget.v1.ShareR\x06demand\x12\x18\n" +
 	"\abacklog\x18\x04 \x01(\x04R\abacklog\x12&\n" +
 	"\x0fin_flight_count\x18\x05 \x01(\rR\rinFlightCount\x126\n" +
-	"\x17last_leased_concurrency\x18\x06 \x01(\rR\x15lastLeasedConcurrency\"f\n" +
+	"\x17last_leased_concurrency\x18\x06 \x01(\rR\x15lastLeasedConcurrency\x12=\n" +
+	"\vknown_calls\x18\a \x03(\v2\x1c.quorate.budget.v1.NodeCallsR\n" +
+	"knownCalls\"\xb1\x01\n" +
 	"\tNodeCalls\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12&\n" +
 	"\x0fin_flight_count\x18\x02 \x01(\rR\rinFlightCount\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18\x03 \x01(\rR\tslotCount\"\xa7\x01\n" +
+	"slot_count\x18\x03 \x01(\rR\tslotCount\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12'\n" +
+	"\x0fremaining_nanos\x18\x05 \x01(\x04R\x0eremainingNanos\"\xa7\x01\n" +
 	"\x05Grant\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12.\n" +
 	"\x05share\x18\x02 \x01(\v2\x18.quorate.budget.v1.ShareR\x05share\x122\n" +
@@ -520,16 +552,17 @@ var file_internal_protocol_executor_budgetpb_budget_proto_goTypes = []any{
 var file_internal_protocol_executor_budgetpb_budget_proto_depIdxs = []int32{
 	1, // 0: quorate.budget.v1.Usage.held:type_name -> quorate.budget.v1.Share
 	1, // 1: quorate.budget.v1.Usage.demand:type_name -> quorate.budget.v1.Share
-	1, // 2: quorate.budget.v1.Grant.share:type_name -> quorate.budget.v1.Share
-	3, // 3: quorate.budget.v1.Grant.calls:type_name -> quorate.budget.v1.NodeCalls
-	0, // 4: quorate.budget.v1.BudgetMessage.type:type_name -> quorate.budget.v1.MessageType
-	2, // 5: quorate.budget.v1.BudgetMessage.usages:type_name -> quorate.budget.v1.Usage
-	4, // 6: quorate.budget.v1.BudgetMessage.grants:type_name -> quorate.budget.v1.Grant
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 2: quorate.budget.v1.Usage.known_calls:type_name -> quorate.budget.v1.NodeCalls
+	1, // 3: quorate.budget.v1.Grant.share:type_name -> quorate.budget.v1.Share
+	3, // 4: quorate.budget.v1.Grant.calls:type_name -> quorate.budget.v1.NodeCalls
+	0, // 5: quorate.budget.v1.BudgetMessage.type:type_name -> quorate.budget.v1.MessageType
+	2, // 6: quorate.budget.v1.BudgetMessage.usages:type_name -> quorate.budget.v1.Usage
+	4, // 7: quorate.budget.v1.BudgetMessage.grants:type_name -> quorate.budget.v1.Grant
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_executor_budgetpb_budget_proto_init() }

@@ -1,0 +1,25 @@
+# `max_concurrency` was exceeded after a node restarted
+
+`concurrency_exceeded_after_restart`. **Found by** a model tester, on three processes.
+
+**How it showed.** A node was killed and started again at once. A bank that takes 8 s had 135 calls in progress for 7.9 s, against a limit of 100. Without the restart it had 99.
+
+**Cause.** The coordinator kept one count for each node, so the new process's first report replaced its predecessor's calls. A restarted coordinator also knew of no [silent node's slots](concurrency_exceeded_after_cut.md).
+
+**Fix.**
+
+- Counts name their process. Those of a replaced one stay taken until they expire.
+- While the coordinator may be new, reports repeat the counts of the last grant. It accepts them for one lease and `request_timeout` after its start.
+- A count travels with its remaining time. Otherwise a coordinator that kept crashing would renew it, and payouts would stop for good.
+
+| Option | Verdict |
+|---|---|
+| Keep the count in the restart marker | Rejected: a panic invalidates the marker, and it does not hold other nodes' counts. |
+| **Learn it from the other nodes** | Chosen |
+
+**Cost.** A quick restart no longer shortens the wait after a kill: if the node's calls filled the limit, payouts wait for `request_timeout`. The messages have three new fields, which earlier releases ignore.
+
+**What remains.** A killed node's calls count only as last reported, so the same runs had 101 calls for 2 s. If all nodes' processes are killed together, none has the counts.
+
+**Tests.** `TestCallsOfARestartedNodeCountUntilTheyEnd` in `internal/protocol/executor` fails without the fix, and `TestCoordinatorThatKeepsRestartingRenewsNoCalls` without the remaining time.
+`TestKnownBugCrashOfAllNodesForgetsTheirCalls` is the expected failure.
