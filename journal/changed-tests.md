@@ -989,3 +989,15 @@ A model that wrote none of these changes read them. It planted no faults.
 | `TestCommandsBegunDuringAColdStartRunOnce` raises `OverloadTimeout` | **Weaker.** It hid that [an outage caused refusals](bugs/outage_becomes_refusals.md). Its load can exceed a busy machine's capacity, where a refusal is right. | `client/outage_test.go` requires no refusal with the default, in virtual time. |
 | The clients of `localcluster`, the checker and `startDevBinary` raise `OverloadTimeout` | As strict as before, since 30 s was the limit then. They do not show what the default refuses. The checker's recorded requests are single attempts, and so unchanged. | The same tests |
 | The storage and dedup changes | They only add tests. | None |
+
+## Second reading of zones, gateway concurrency and congestion
+
+A model that wrote none of these changes read them, and planted 14 faults.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `TestAnySingleDeadNodeOfASmallZoneIsReplaced` replaces the expected failure | Stricter: every node, in the same number of rounds, and no lost zone. **It passes without `hasLiveLaggingVoter`.** | `TestDeathOfTheOnlyVoterOfAZoneIsNoFaultOfThatZone` fails then. |
+| `TestCallsThatBeginAfterACutKeepTheConcurrency` replaces the expected failure | Stricter: it also requires that all slots return. It fails without each of the three counts of slots. | |
+| `TestNewProcessOfADistantPeerIsAccepted` asserts what it had expected to fail | As strict | |
+| The new test of joint silence | It fails without each of five conditions. | |
+| The new tests of congestion and pacing | They fail without the pacing, either cause of congestion, or the bound on the lag. **They pass if voters in the leader's zone count as survivors,** since no test has distances. Only speed depends on that. | None |

@@ -19,7 +19,7 @@
 
 **Cost.** A quick restart no longer shortens the wait after a kill: if the node's calls filled the limit, payouts wait for `request_timeout`. The messages have three new fields, which earlier releases ignore.
 
-**What remains.** A killed node's calls count only as last reported, so the same runs had 101 calls for 2 s. If all nodes' processes are killed together, none has the counts.
+**What remains.** Three of four runs with the fix had 101 calls for up to 2 s. By reading, the new process uses its fallback share, which needs no lease, before the others' calls have ended. If all nodes' processes are killed together, none has the counts.
 
 **Tests.** `TestCallsOfARestartedNodeCountUntilTheyEnd` in `internal/protocol/executor` fails without the fix, and `TestCoordinatorThatKeepsRestartingRenewsNoCalls` without the remaining time.
 `TestKnownBugCrashOfAllNodesForgetsTheirCalls` is the expected failure.
