@@ -90,7 +90,7 @@ func Run(ctx context.Context, options Options) error {
 		defer faultyDisk.Close()
 		nodeDisk = faultyDisk
 	}
-	space := spaceWaiter{directory: nodeConfig.DataDirectory, logger: logger}
+	space := spaceWaiter{directory: nodeConfig.DataDirectory, disk: disk, logger: logger}
 
 	var quarantineTimes []time.Time
 	for {

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nivara-health/quorate/internal/library/delay"
+	"github.com/nivara-health/quorate/internal/protocol/storage"
+	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 )
 
 const (
@@ -29,12 +31,13 @@ func isDiskFull(err error) bool {
 // spaceWaiter keeps a node with a full disk out of the cluster until it can write again.
 type spaceWaiter struct {
 	directory  string
+	disk       disk.Disk
 	logger     *slog.Logger
 	delay      time.Duration
 	resumeTime time.Time
 }
 
-// waitForSpace returns once directory has minFreeBytes, or ctx has ended.
+// waitForSpace returns once directory has minFreeBytes, or ctx has ended. No store runs that could make its retained logs give way, so it removes them.
 func (w *spaceWaiter) waitForSpace(ctx context.Context, cause error) error {
 	if time.Since(w.resumeTime) > 2*maxResumeDelay {
 		w.delay = 0
@@ -42,6 +45,9 @@ func (w *spaceWaiter) waitForSpace(ctx context.Context, cause error) error {
 	w.delay = min(max(2*w.delay, minResumeDelay), maxResumeDelay)
 	w.logger.Error("the disk is full; the node serves nothing until it has free space again",
 		"data_directory", w.directory, "required_free_bytes", minFreeBytes, "error", cause)
+	if err := storage.RemoveRetainedFiles(w.disk); err != nil {
+		w.logger.Warn("cannot remove the retained logs", "error", err)
+	}
 	for {
 		if !delay.SleepFor(ctx, w.delay) {
 			return nil

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
 // diskUsageInterval separates two walks of the data directory.
@@ -29,9 +31,7 @@ func newDiskUsageReader(directory string, getRetainedBytes func() uint64) func()
 			go func() {
 				defer isMeasuring.Store(false)
 				measured := measureDiskUsage(directory)
-				if retainedBytes := getRetainedBytes(); retainedBytes < measured.dataBytes {
-					measured.dataBytes, measured.freeBytes = measured.dataBytes-retainedBytes, measured.freeBytes+retainedBytes
-				}
+				measured.freeBytes += getRetainedBytes()
 				last.Store(measured)
 			}()
 		}
@@ -39,7 +39,7 @@ func newDiskUsageReader(directory string, getRetainedBytes func() uint64) func()
 	}
 }
 
-// measureDiskUsage returns no bytes if directory is unreadable. It skips the files that are deleted meanwhile.
+// measureDiskUsage returns no bytes if directory is unreadable. It skips the retained logs, and the files that are deleted meanwhile.
 func measureDiskUsage(directory string) *diskUsage {
 	usage := &diskUsage{time: time.Now()}
 	var statistics unix.Statfs_t
@@ -49,7 +49,7 @@ func measureDiskUsage(directory string) *diskUsage {
 	usage.freeBytes = statistics.Bavail * uint64(statistics.Bsize)
 	// The separator makes the walk follow directory if it is a symbolic link. The function returns no error.
 	_ = filepath.WalkDir(directory+string(filepath.Separator), func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
+		if err == nil && entry.Type().IsRegular() && !storage.IsRetainedFileName(entry.Name()) {
 			if info, err := entry.Info(); err == nil {
 				usage.dataBytes += uint64(info.Size())
 			}

@@ -27,6 +27,9 @@ func startAbsence(t *testing.T, seed uint64) *absence {
 	a.present, a.absent, a.isStateGrowing = a.machines[:3], a.machines[3:], true
 	a.enableRestartMarkers()
 	startMachines(a.machines...)
+	for _, m := range a.machines {
+		m.store.EnableStagedEntries() // In an earlier format, a retained log ends with its process.
+	}
 	a.waitUntilHealthy()
 	a.RunFor(10 * time.Second)
 	a.dropMessage = func(_, _ group.NodeID, envelope *replicapb.Envelope) bool {

@@ -13,9 +13,9 @@ import (
 // The links have no limit of bandwidth, so only the window of chunks slows the transfer.
 func TestDistantReplicaCatchesUpUnderLoad(t *testing.T) {
 	const timeout = 30 * time.Second
-	checkWithRoundTrip := func(roundTrip time.Duration) error {
+	checkWithRoundTrip := func(roundTrip time.Duration, isStateGrowing bool) error {
 		c := newCluster(t, 1, 5)
-		c.isStateGrowing = true
+		c.isStateGrowing = isStateGrowing
 		startMachines(c.machines...)
 		c.waitUntilHealthy()
 		receiver := c.machines[4]
@@ -34,6 +34,8 @@ func TestDistantReplicaCatchesUpUnderLoad(t *testing.T) {
 		}
 		return nil
 	}
-	require.NoError(t, checkWithRoundTrip(20*time.Millisecond))
-	require.NoError(t, checkWithRoundTrip(300*time.Millisecond))
+	for _, isStateGrowing := range []bool{false, true} {
+		require.NoError(t, checkWithRoundTrip(20*time.Millisecond, isStateGrowing))
+		require.NoError(t, checkWithRoundTrip(300*time.Millisecond, isStateGrowing))
+	}
 }

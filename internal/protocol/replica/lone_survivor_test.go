@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
 )
 
 func TestSurvivorThatHasJustInstalledASnapshotResumesItsGroup(t *testing.T) {
-	checkWithLossAfter := func(delay time.Duration) error {
+	checkWithLossAfter := func(delay time.Duration, capacityBytes uint64) error {
 		c := startClusterWithMarkers(t, 5)
 		for _, m := range c.machines {
-			m.disk.CapacityBytes = 0 // No log is retained, so a replica needs a snapshot within the interval of checkpoints.
+			m.disk.CapacityBytes = capacityBytes // With 0, no log is retained, so a replica needs a snapshot within the interval of checkpoints.
 		}
 		lagging, survivor, absent := c.machines[2], c.machines[3], c.machines[4]
 		leader, _ := c.isolateUntilCompacted(2)
@@ -40,6 +42,8 @@ func TestSurvivorThatHasJustInstalledASnapshotResumesItsGroup(t *testing.T) {
 		return nil
 	}
 	for _, delay := range []time.Duration{0, 16 * time.Second} {
-		require.NoError(t, checkWithLossAfter(delay), "loss after %v", delay)
+		for _, capacityBytes := range []uint64{0, simdisk.DefaultCapacityBytes} {
+			require.NoError(t, checkWithLossAfter(delay, capacityBytes), "loss after %v, with disks of %d bytes", delay, capacityBytes)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
 )
 
 const retainedEntryBytes = 500
@@ -47,6 +50,12 @@ func requireEntriesAfter(t *testing.T, log *Log, index uint64) {
 	}
 }
 
+// openUpgradedStore enables the format in which retained files have names.
+func (f *fixture) openUpgradedStore() {
+	f.openStore()
+	require.NoError(f.t, f.store.raiseFormat(latestFormat))
+}
+
 func (f *fixture) listRetainedNames() []string {
 	names, err := f.disk.ListFiles()
 	require.NoError(f.t, err)
@@ -59,7 +68,7 @@ func (f *fixture) listRetainedNames() []string {
 func TestRetainedEntriesHoldBackNoOtherGroup(t *testing.T) {
 	const retainedIndex, lastIndex = 2, 5
 	f := newSimulatedFixture(t, 1)
-	f.openStore()
+	f.openUpgradedStore()
 	log, state := f.openGroup(0)
 	busyLog, busyState := f.openGroup(1)
 	log.RetainEntriesAfter(retainedIndex)
@@ -88,7 +97,7 @@ func TestRetainedLogSurvivesPowerLossAndTakesNoSlots(t *testing.T) {
 			roundCount = 5
 		}
 		for range roundCount {
-			f.openStore()
+			f.openUpgradedStore()
 			log, state := f.openGroup(0)
 			log.RetainEntriesAfter(1)
 			f.applyEntries(log, state, 40+f.scheduler.GetRandom().IntN(40), 0)
@@ -107,7 +116,7 @@ func TestRetainedLogSurvivesPowerLossAndTakesNoSlots(t *testing.T) {
 func TestNeededEntriesAreRetainedUpToTheSizeOfTheState(t *testing.T) {
 	for rowBytes, isRetained := range map[int]bool{0: false, retainedEntryBytes / 4: false, 2 * retainedEntryBytes: true} {
 		f := newSimulatedFixture(t, 1)
-		f.openStore()
+		f.openUpgradedStore()
 		log, state := f.openGroup(0)
 		log.SetNeededIndex(1)
 		f.applyEntries(log, state, 400, rowBytes)
@@ -121,7 +130,7 @@ func TestNeededEntriesAreRetainedUpToTheSizeOfTheState(t *testing.T) {
 func TestRetainedLogGivesWayOnTheDisk(t *testing.T) {
 	f := newSimulatedFixture(t, 1)
 	f.simulatedDisk.CapacityBytes = 400 << 10
-	f.openStore()
+	f.openUpgradedStore()
 	log, state := f.openGroup(0)
 	log.RetainEntriesAfter(1)
 	for _, capacityBytes := range []uint64{400 << 10, 200 << 10, 60 << 10} {
@@ -141,7 +150,7 @@ func TestDamagedRetainedFileYieldsNoWrongEntry(t *testing.T) {
 	compactedCount := 0
 	for seed := range uint64(30) {
 		f := newSimulatedFixture(t, seed)
-		f.openStore()
+		f.openUpgradedStore()
 		log, state := f.openGroup(0)
 		log.RetainEntriesAfter(1)
 		f.applyEntries(log, state, 120, 0)
@@ -168,7 +177,7 @@ func TestDamagedRetainedFileYieldsNoWrongEntry(t *testing.T) {
 
 func TestRetainedFilesOfAnotherHistoryAreNotAdopted(t *testing.T) {
 	f := newSimulatedFixture(t, 1)
-	f.openStore()
+	f.openUpgradedStore()
 	log, state := f.openGroup(0)
 	log.RetainEntriesAfter(1)
 	f.applyEntries(log, state, 200, 0)
@@ -181,9 +190,69 @@ func TestRetainedFilesOfAnotherHistoryAreNotAdopted(t *testing.T) {
 	f.killProcess()
 	require.NotEmpty(t, f.listRetainedNames())
 
-	f.openStore()
+	f.openUpgradedStore()
 	log, _ = f.openGroup(0)
 	firstIndex, _ := log.FirstIndex()
 	require.Equal(t, installed.Index+1, firstIndex)
 	require.Empty(t, f.listRetainedNames())
+}
+
+func TestRetainedLogLeavesNoFileWhileARollbackIsPossible(t *testing.T) {
+	runOnBothDisks(t, func(t *testing.T, newFixture fixtureFactory) {
+		f := newFixture(t, 1)
+		f.openStore()
+		log, state := f.openGroup(0)
+		log.RetainEntriesAfter(1)
+		f.applyEntries(log, state, 200, 0)
+		require.Positive(t, log.GetRetainedBytes(0))
+		requireEntriesAfter(t, log, 1)
+		require.Empty(t, f.listRetainedNames())
+
+		require.NoError(t, f.store.raiseFormat(latestFormat))
+		f.applyEntries(log, state, 200, 0)
+		requireEntriesAfter(t, log, 1)
+		log.RetainEntriesAfter(250)
+		f.scheduler.RunFor(time.Second)
+		require.Empty(t, f.store.unlinkedFiles)
+
+		f.closeStore()
+		f.openStore()
+		log, _ = f.openGroup(0)
+		requireEntriesAfter(t, log, 250)
+	})
+}
+
+func TestCloseFreesTheUnlinkedRetainedFiles(t *testing.T) {
+	runOnBothDisks(t, func(t *testing.T, newFixture fixtureFactory) {
+		f := newFixture(t, 1)
+		f.openStore()
+		log, state := f.openGroup(0)
+		log.RetainEntriesAfter(1)
+		f.applyEntries(log, state, 200, 0)
+		store := f.store
+		require.NotEmpty(t, store.unlinkedFiles)
+		f.closeStore()
+		require.Empty(t, store.unlinkedFiles)
+	})
+}
+
+func TestRetainedFileWithTheContentOfAnotherGroupYieldsNoEntry(t *testing.T) {
+	f := newSimulatedFixture(t, 1)
+	f.openUpgradedStore()
+	var logs []*Log
+	for id := range group.ID(2) {
+		log, state := f.openGroup(id)
+		log.RetainEntriesAfter(1)
+		f.applyEntries(log, state, 200, 0)
+		logs = append(logs, log)
+	}
+	source, err := f.disk.OpenFile(logs[1].retained.files[0].formatName())
+	require.NoError(t, err)
+	target, err := f.disk.OpenFile(logs[0].retained.files[0].formatName())
+	require.NoError(t, err)
+	_, err = io.Copy(io.NewOffsetWriter(target, 0), io.NewSectionReader(source, 0, math.MaxInt32))
+	require.NoError(t, err)
+
+	_, err = logs[0].Entries(2, 3, 0)
+	require.ErrorIs(t, err, raft.ErrCompacted)
 }

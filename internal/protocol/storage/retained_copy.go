@@ -17,6 +17,8 @@ const (
 	minFreeSegmentCount = 8
 	// maxRemovedFileCount files are removed in each maintenance, so that the next segment is not late.
 	maxRemovedFileCount = 4
+	// maxUnlinkedFileCount bounds the file descriptors that the retained logs hold.
+	maxUnlinkedFileCount = 4096
 )
 
 var (
@@ -78,7 +80,7 @@ func (l *Log) copyEntries() {
 	if c == nil {
 		return
 	}
-	file, err := s.openRetainedFile(&c.file)
+	file, err := s.openRetainedFile(&c.file, c.isNewFile)
 	if err != nil {
 		l.finishCopy(c, err)
 		return
@@ -92,15 +94,39 @@ func (l *Log) copyEntries() {
 	})
 }
 
-func (s *Store) openRetainedFile(f *retainedFile) (disk.File, error) {
-	freeBytes, err := s.options.Disk.GetFreeBytes()
+// openRetainedFile unlinks a new file while an earlier release can still open the data directory.
+func (s *Store) openRetainedFile(f *retainedFile, isNewFile bool) (disk.File, error) {
+	device := s.options.Disk
+	freeBytes, err := device.GetFreeBytes()
 	if err != nil {
 		return nil, err
 	}
 	if freeBytes < minFreeSegmentCount*uint64(s.limits.MaxSegmentBytes) {
 		return nil, errNoRoom
 	}
-	return s.options.Disk.OpenFile(f.formatName())
+	if !isNewFile || s.format.Load() >= formatWithStagedEntries {
+		return f.openFile(device)
+	}
+	if len(s.unlinkedFiles) >= maxUnlinkedFileCount {
+		return nil, errNoRoom
+	}
+	file, err := f.openFile(device)
+	if err != nil {
+		return nil, err
+	}
+	if err := device.RemoveFile(f.formatName()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	f.unlinked, s.unlinkedFiles = file, append(s.unlinkedFiles, file)
+	return f.openFile(device)
+}
+
+// closeUnlinkedFiles frees their space, which a process that waits for a full disk needs. The file loop must have stopped.
+func (s *Store) closeUnlinkedFiles() {
+	for _, file := range s.unlinkedFiles {
+		_ = file.Close() // Its content is not needed.
+	}
+	s.unlinkedFiles = nil
 }
 
 func (l *Log) finishCopy(c *retainedCopy, err error) {
@@ -183,7 +209,12 @@ func (s *Store) limitToFreeSpace() {
 func (s *Store) maintainRetainedLogs() {
 	s.limitToFreeSpace()
 	for _, f := range s.obsoleteFiles.takeFiles(maxRemovedFileCount) {
-		_ = s.options.Disk.RemoveFile(f.formatName()) // The next Open tries again.
+		if f.unlinked != nil {
+			_ = f.unlinked.Close() // Its content is not needed.
+			s.unlinkedFiles = slices.DeleteFunc(s.unlinkedFiles, func(file disk.File) bool { return file == f.unlinked })
+		} else {
+			_ = s.options.Disk.RemoveFile(f.formatName()) // The next Open tries again.
+		}
 	}
 }
 

@@ -2,7 +2,8 @@ package storage
 
 // A retained file holds consecutive committed entries of one group, which the write-ahead log has released.
 // It begins with a table of Limits.getRetainedEntryCount slots: offset (4), size (4). The entries follow as in a log record.
-// A read verifies each entry's checksum and index, so a torn or damaged file yields an error and never another entry.
+// A read verifies each entry's index and its checksum, which is masked with the file's number. So a torn or
+// damaged file, or one with the blocks of another, yields an error and never another entry.
 
 import (
 	"encoding/binary"
@@ -31,6 +32,27 @@ type retainedFile struct {
 	base Position
 	// byteCount is the size of the entries.
 	byteCount uint64
+	// unlinked is nil, or keeps a file open that has no name. It ends with the process, so a
+	// rollback leaves no file to an earlier release, which would never remove it.
+	unlinked disk.File
+}
+
+// sharedFile stays open after its Close.
+type sharedFile struct{ disk.File }
+
+func (sharedFile) Close() error { return nil }
+
+func (f *retainedFile) openFile(device disk.Disk) (disk.File, error) {
+	if f.unlinked != nil {
+		return sharedFile{f.unlinked}, nil
+	}
+	return device.OpenFile(f.formatName())
+}
+
+// IsRetainedFileName reports whether name is that of a file of a retained log.
+func IsRetainedFileName(name string) bool {
+	_, isRetained := parseRetainedName(name)
+	return isRetained
 }
 
 func (f *retainedFile) formatName() string {
@@ -42,9 +64,14 @@ func parseRetainedName(name string) (f retainedFile, isRetained bool) {
 	return f, err == nil && name == f.formatName()
 }
 
+// toggleChecksumMask converts the entry at the start of encoded between the forms of a log record and of f.
+func (f *retainedFile) toggleChecksumMask(encoded []byte) {
+	binary.LittleEndian.PutUint32(encoded, binary.LittleEndian.Uint32(encoded)^uint32(f.number))
+}
+
 // readEntries returns the first entries of [low, high) that fit into maxBytes, but at least minCount, which is 0 or 1.
 func (f *retainedFile) readEntries(device disk.Disk, low, high, maxBytes uint64, minCount int) (_ []*raftpb.Entry, err error) {
-	file, err := device.OpenFile(f.formatName())
+	file, err := f.openFile(device)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +98,7 @@ func (f *retainedFile) readEntries(device disk.Disk, low, high, maxBytes uint64,
 	}
 	entries := make([]*raftpb.Entry, len(sizes))
 	for offset, size := range sizes {
+		f.toggleChecksumMask(encoded)
 		expected, isValid := Position{Index: low + uint64(offset), Term: decodeEntryPosition(encoded).Term}, false
 		if entries[offset], isValid = decodeEntry(encoded[:size:size], expected); !isValid {
 			return nil, fmt.Errorf("entry %d fails its checksum", expected.Index)
@@ -89,6 +117,7 @@ func (s *Store) writeRetainedEntries(file disk.File, f *retainedFile, previousIn
 		if err := s.wal.ReadAt(encoded[offset:offset+slot.size], slot.position); err != nil {
 			return s.recordFault(err)
 		}
+		f.toggleChecksumMask(encoded[offset:])
 		table = binary.LittleEndian.AppendUint32(table, uint32(start)+uint32(offset))
 		table = binary.LittleEndian.AppendUint32(table, uint32(slot.size))
 		offset += slot.size

@@ -6,6 +6,7 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -14,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 )
 
 var stepReadRetainedEntries = probe.NewStep("storage.read_retained_entries")
@@ -160,6 +162,17 @@ func (l *Log) readRetainedEntries(low, high, maxBytes uint64) (entries []*raftpb
 		low += uint64(len(read))
 	}
 	return entries, byteCount, nil
+}
+
+// RemoveRetainedFiles frees the space of the retained logs on device, which no Store may have open.
+func RemoveRetainedFiles(device disk.Disk) error {
+	names, err := device.ListFiles()
+	for _, name := range names {
+		if IsRetainedFileName(name) {
+			err = errors.Join(err, device.RemoveFile(name))
+		}
+	}
+	return err
 }
 
 // loadRetainedFiles follows the reconciliation of the logs. It reads one entry for each group.

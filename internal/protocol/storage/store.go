@@ -80,6 +80,8 @@ type Store struct {
 	readLoop                                   loop.Loop
 
 	obsoleteFiles obsoleteFiles
+	// unlinkedFiles are the open retained files without a name. They belong to fileLoop.
+	unlinkedFiles []disk.File
 
 	rowBudget   *rowtable.Budget
 	missHistory missHistory
@@ -237,6 +239,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.stopLoops()
+	s.closeUnlinkedFiles()
 	for _, g := range s.listGroups() {
 		g.state.Close()
 	}
