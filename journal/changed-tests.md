@@ -1001,3 +1001,17 @@ A model that wrote none of these changes read them, and planted 14 faults.
 | `TestNewProcessOfADistantPeerIsAccepted` asserts what it had expected to fail | As strict | |
 | The new test of joint silence | It fails without each of five conditions. | |
 | The new tests of congestion and pacing | They fail without the pacing, either cause of congestion, or the bound on the lag. **They pass if voters in the leader's zone count as survivors,** since no test has distances. Only speed depends on that. | None |
+
+## Retained logs and log streams
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `TestDistantReplicaCatchesUpUnderLoad` has a growing state | Stricter. It fails with the former window of 8 chunks. | The original state, which passes, is a case again. |
+| `TestSurvivorThatHasJustInstalledASnapshotResumesItsGroup` leaves the disks no room | As strict. It fails without the checkpoint for a replica that has caught up. | The original disks, which pass, are a case again. |
+| `TestRetainedEntriesHoldBackNoOtherGroup` replaces the test that retained entries are not copied | Deliberately replaced, since copying is the design. It is stricter about the entries' content and the log's size. | |
+| The end-to-end `waitForCompaction` reports no free space | As strict. It waits for the same first index, and its test still requires the steps of an unwitnessed snapshot. | |
+| Four simulator faults leave the disks no room while a replica lags | As strict, with the same durations and conditions. Without that, they would not reach a snapshot. They do not cover a retained log. | |
+| Raft's messages have at most 4 KiB in the simulator | Production keeps 256 KiB. No invariant changed, but no seed now has a longer append of several entries. | |
+| `TestRetainedLogsAreNotReportedAsData`, the tests of retained files and `startAbsence` (changed by this reader) | The first now writes a real retained file, and expects the same size. The others enable storage format 3, which retention through a restart now needs. No assertion changed. | |
