@@ -20,6 +20,9 @@ every call is released just before it, so ending those in a stream's queue would
 
 `quorate bench` repeated each refused call without end, so the load that it offered grew with the excess. At a fixed rate it now counts the refusal, and repeats the operation after the trial.
 
+A closed loop cannot build a queue, so the command line and the requests of `quorate bench` outside its workload wait for the whole request timeout.
+With the default, the loop of `--scenario interfaces` over large pages failed on a busy machine.
+
 ## Results
 
 In the model of `client/fairness_test.go`, at 120% and 300% of the capacity, every refusal comes within 1.002 s and the goodput is 99.5% or more.

@@ -58,8 +58,6 @@ type clientFlags struct {
 	Timeout time.Duration `default:"30s" help:"Time limit of each request, retries included."`
 
 	clusterSecret []byte
-	// overloadTimeout is that of client.Config.
-	overloadTimeout time.Duration
 }
 
 func (f *clientFlags) loadClusterFile() (*client.ClusterFile, error) {
@@ -82,7 +80,8 @@ func (f *clientFlags) useClient(action func(*client.Client) error) error {
 		return err
 	}
 	clientConfig := file.GetConfig()
-	clientConfig.RequestTimeout, clientConfig.OverloadTimeout, clientConfig.ClusterSecret = f.Timeout, f.overloadTimeout, f.clusterSecret
+	// A command has a bounded number of requests in flight, so their wait cannot build a queue.
+	clientConfig.RequestTimeout, clientConfig.OverloadTimeout, clientConfig.ClusterSecret = f.Timeout, f.Timeout, f.clusterSecret
 	clusterClient, err := client.New(clientConfig)
 	if err != nil {
 		return err

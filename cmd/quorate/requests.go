@@ -34,9 +34,6 @@ func (f *requestFlags) useSession(ctx context.Context, action func(*client.Clien
 	if (f.Request == "") == (f.File == "") {
 		return newUsageError("expected either a JSON request or --file")
 	}
-	if f.File != "" {
-		f.overloadTimeout = f.Timeout // Concurrency bounds the lines that wait.
-	}
 	session := &client.Session{}
 	if f.SessionToken != "" {
 		if err := session.MergeToken(f.SessionToken); err != nil {

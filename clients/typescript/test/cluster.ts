@@ -67,7 +67,8 @@ export class Cluster {
       assert.equal(dev.exitCode, null, `quorate dev has exited: ${log}`);
       return existsSync(cluster.filePath);
     });
-    cluster.config = await loadClusterFile(cluster.filePath);
+    // The tests' load is bounded, but can exceed the capacity of a busy machine.
+    cluster.config = { ...(await loadClusterFile(cluster.filePath)), overloadTimeoutMs: 30_000 };
     cluster.nodes = JSON.parse(await readFile(cluster.filePath, "utf8")).nodes;
     return cluster;
   }

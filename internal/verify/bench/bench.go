@@ -60,6 +60,8 @@ type Harness struct {
 	peer       Peer
 	options    Options
 	httpClient *http.Client
+	// loadClient sends the workload, which repeats or counts a refusal for excess load. Client waits that out.
+	loadClient *client.Client
 	run        *workload.Run
 	trials     []*Trial
 	// preloadedCount operations have preceded the trials.
@@ -69,7 +71,7 @@ type Harness struct {
 	// regionPeriods get their payout delays from the verification, as trials do.
 	regionPeriods []*regionPeriod
 
-	// observeAttempt, if set, also receives each attempt of Client.
+	// observeAttempt, if set, also receives each attempt of both clients.
 	observeAttempt atomic.Pointer[func(client.Attempt)]
 	attemptMutex   sync.Mutex
 	// failedAttemptCounts counts the current trial's failed attempts by error code.
@@ -100,10 +102,10 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		defer func() { err = errors.Join(err, h.LocalCluster.CheckProcesses(), h.LocalCluster.Close()) }()
 		h.ClusterFile = h.LocalCluster.GetClusterFile()
 	}
-	if h.Client, err = h.newClient(); err != nil {
+	defer h.closeClients()
+	if err := h.openClients(); err != nil {
 		return nil, err
 	}
-	defer func() { h.Client.Close() }() // A restore replaces it.
 	if h.httpClient, err = h.ClusterFile.NewHTTPClient(); err != nil {
 		return nil, err
 	}
@@ -111,10 +113,33 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	return h.runScenario(ctx)
 }
 
-func (h *Harness) newClient() (*client.Client, error) {
+// openClients replaces both clients by those of ClusterFile.
+func (h *Harness) openClients() (err error) {
+	h.closeClients()
 	clientConfig := h.ClusterFile.GetConfig()
 	clientConfig.MaxInFlight, clientConfig.ObserveAttempt = maxInFlight, h.countAttempt
-	return client.New(clientConfig)
+	if h.loadClient, err = client.New(clientConfig); err != nil {
+		return err
+	}
+	clientConfig.OverloadTimeout = client.DefaultRequestTimeout
+	h.Client, err = client.New(clientConfig)
+	return err
+}
+
+// connectClients returns the workload's backend.
+func (h *Harness) connectClients(ctx context.Context) (workload.Backend, error) {
+	if err := h.Client.Connect(ctx); err != nil {
+		return nil, fmt.Errorf("connect to the cluster: %w", err)
+	}
+	return workload.NewClusterBackend(ctx, h.loadClient)
+}
+
+func (h *Harness) closeClients() {
+	for _, opened := range []*client.Client{h.loadClient, h.Client} {
+		if opened != nil {
+			opened.Close()
+		}
+	}
 }
 
 func (h *Harness) runScenario(ctx context.Context) (result *Result, err error) {
@@ -177,7 +202,7 @@ func openBackend(ctx context.Context, clientConfig client.Config) (backend workl
 }
 
 func (h *Harness) setUpWorkload(ctx context.Context) error {
-	backend, err := workload.NewClusterBackend(ctx, h.Client)
+	backend, err := h.connectClients(ctx)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
-	"github.com/nivara-health/quorate/internal/verify/workload"
 )
 
 const (
@@ -213,13 +212,10 @@ func (s *historySummary) measureRestore(ctx context.Context, h *Harness) error {
 	}
 	s.RestoredStartSeconds, h.ClusterFile = time.Since(start).Seconds(), cluster.GetClusterFile()
 	h.options.ReportProgress(fmt.Sprintf("Restored in %.1f s, and started in %.1f s", s.RestoreSeconds, s.RestoredStartSeconds))
-	restoredClient, err := h.newClient()
-	if err != nil {
+	if err := h.openClients(); err != nil {
 		return err
 	}
-	h.Client.Close()
-	h.Client = restoredClient
-	backend, err := workload.NewClusterBackend(ctx, h.Client)
+	backend, err := h.connectClients(ctx)
 	if err != nil {
 		return err
 	}
