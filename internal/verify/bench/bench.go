@@ -21,8 +21,8 @@ const (
 	// maxInFlight bounds the generator's memory under overload. A send that
 	// waits for this limit still counts its latency from its intended time.
 	maxInFlight = 200_000
-	// cleanupTimeout bounds resuming delivery after the run's context has ended.
-	cleanupTimeout = 10 * time.Second
+	// cleanupTimeout bounds resuming delivery after the run's context has ended. It exceeds the longest interval of segments.
+	cleanupTimeout = 20 * time.Second
 )
 
 // Scenario runs trials on a prepared cluster, and returns the trial that is the run's result, or nil if there is none.
