@@ -64,8 +64,8 @@ func (s *Sampler) HasUnstableEntry() bool { return s.isUnsampled || len(s.queue)
 // AdvanceSamples samples the last released entry, and reports whether the stable sample has changed. ownIndex is what
 // this leader has published. The Frontier cannot replace it: a later epoch there may have lost this leader's entries.
 func (s *Sampler) AdvanceSamples(ownIndex uint64) (hasAdvanced bool) {
-	if s.isUnsampled && s.acceptsSample() {
-		s.queue, s.isUnsampled = append(s.queue, s.released), false
+	if s.acceptsSample() {
+		s.SampleRelease()
 	}
 	for len(s.queue) > 0 {
 		oldest := &s.queue[0]
@@ -79,6 +79,18 @@ func (s *Sampler) AdvanceSamples(ownIndex uint64) (hasAdvanced bool) {
 		s.queue = slices.Delete(s.queue, 0, 1)
 	}
 	return hasAdvanced
+}
+
+// SampleRelease samples the last released entry, however recent the previous sample is. In a full queue it replaces that one.
+func (s *Sampler) SampleRelease() {
+	if !s.isUnsampled {
+		return
+	}
+	sample := s.released
+	if len(s.queue) == maxSampleCount {
+		sample.firstReleaseTime, s.queue = s.queue[maxSampleCount-1].firstReleaseTime, s.queue[:maxSampleCount-1]
+	}
+	s.queue, s.isUnsampled = append(s.queue, sample), false
 }
 
 func (s *Sampler) acceptsSample() bool {

@@ -117,6 +117,7 @@ func (d *Driver) advanceStability() {
 // requestSegments asks the leaders for what the last released entry lacks. A lost request costs one segment interval.
 func (d *Driver) requestSegments() {
 	d.stability.requestedIndex = d.Released.Position.Index
+	d.stability.sampler.SampleRelease() // A later sample would require segments that are still deferred.
 	for _, position := range d.Released.GetPositions() {
 		node := d.GetLeader(position.Partition)
 		if position.Partition != d.ID && node != 0 && !d.Frontier.CoversPosition(position) {
