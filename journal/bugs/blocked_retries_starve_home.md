@@ -8,7 +8,7 @@ Another command of that member, whose partitions all served, got no receipt in 1
 **Cause.** A wait ended only with a result. Each retry locked the member for a round trip, met the stranded lock, and returned with a longer wait than any later command could reach.
 Retries that an entry refuses, as for an unreachable partition, likewise took every turn at the unlock.
 
-**Fix.** A try that meets a stalled lock on another partition, or that an entry refuses, begins a new wait, since no priority would have helped it. The outcome says whether the lock is stalled (protocol 5).
+**Fix.** A try that meets a stalled lock on another partition, or that an entry refuses, begins a new wait, since no priority would have helped it. The outcome says whether the lock is stalled (protocol 5). Before the upgrade, every remote conflict of a command begins one.
 The same run then got 37 receipts, on a busy machine.
 
 **Cost.** Such retries still take their equal share of the entity's turns. After a failover they rank from their last try.

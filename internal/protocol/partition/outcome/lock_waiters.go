@@ -11,6 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/holds"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/query"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
@@ -107,6 +108,16 @@ func (t *Table) refuseForLock(r *request.Request, isLockBusy bool, message strin
 func (t *Table) isTooLate(r *request.Request, now time.Duration) bool {
 	margin := min(MaxLockQueueDelay+2*max(t.GetAttemptDelay(), r.TryDuration), request.Timeout/2)
 	return r.GetQuery() == nil && now-r.Arrival > request.Timeout-margin
+}
+
+// mustRestartWait reports whether a longer wait would not have helped the try of r that has ended with result.
+// Its retries would otherwise outrank every later request for the entities that they lock.
+func (t *Table) mustRestartWait(r *request.Request, result *state.Result) bool {
+	if !result.Conflict {
+		return result.Code != wire.Code_CODE_OK && result.FullRoute == ""
+	}
+	// Below protocol 5, no outcome shows a stalled lock, and the wait of a command counts only on its home.
+	return result.IsLockStalled || result.LockedEntity == "" && r.GetCommand() != nil && !version.LockWaitAges.AppliesAt(t.GetProtocolVersion())
 }
 
 // RetryAfterConflict resumes r once lockedEntity is unlocked or, if that is empty, after a random delay.

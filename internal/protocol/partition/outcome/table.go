@@ -214,8 +214,7 @@ func (t *Table) popProposal() *Proposal {
 
 // HandleResult takes a result of the released entry that summary describes.
 func (t *Table) HandleResult(r *request.Request, result state.Result, summary *core.Summary) {
-	// No priority would have helped this try. Its retries would otherwise outrank every later request for the entities that they lock.
-	if result.IsLockStalled || result.Code != wire.Code_CODE_OK && result.FullRoute == "" {
+	if t.mustRestartWait(r, &result) {
 		r.StartTime = t.Loop.GetElapsed()
 	}
 	switch {
