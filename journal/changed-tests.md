@@ -1015,3 +1015,16 @@ A model that wrote none of these changes read them.
 | Four simulator faults leave the disks no room while a replica lags | As strict, with the same durations and conditions. Without that, they would not reach a snapshot. They do not cover a retained log. | |
 | Raft's messages have at most 4 KiB in the simulator | Production keeps 256 KiB. No invariant changed, but no seed now has a longer append of several entries. | |
 | `TestRetainedLogsAreNotReportedAsData`, the tests of retained files and `startAbsence` (changed by this reader) | The first now writes a real retained file, and expects the same size. The others enable storage format 3, which retention through a restart now needs. No assertion changed. | |
+
+## Lock waits, fenced IDs, the owner check, listings and the console
+
+A model that wrote none of these changes read them. It planted no faults.
+
+| Change | Verdict |
+|---|---|
+| The four expected failures of `lock_overload_test.go`, and those of a resend's note and of `sdktest`'s jobs, are ordinary tests | As strict, with the same workloads and limits. |
+| The test of a fenced ID runs under protocols 4 and 5 | Stricter. |
+| `TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished` delivers the messages after each pass | As strict. The deletion now needs them, and without the first delivery the row would stay for that reason alone. |
+| The expected failure of a reused ID's dependent is an ordinary test | As strict, but **its known issue was wider** than the fix. An owner with another key has [its own](bugs/other_owner_inherits_dependent_mark.md) now. |
+| The expected failure of an omitted payment has a return in both readings | As strict. Its earlier case is an ordinary test. |
+| `TestDeclineAfterTheSettlementIsAReturn` expects one more count, and the end-to-end test of jobs one more record | Stricter. |
