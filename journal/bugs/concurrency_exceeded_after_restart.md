@@ -17,7 +17,7 @@
 | Keep the count in the restart marker | Rejected: a panic invalidates the marker, and it does not hold other nodes' counts. |
 | **Learn it from the other nodes** | Chosen |
 
-**Cost.** A quick restart no longer shortens the wait after a kill: if the node's calls filled the limit, payouts wait for `request_timeout`. The messages have three new fields, which earlier releases ignore.
+**Cost.** A quick restart no longer shortens the wait after a kill: if the node's calls filled the limit, payouts wait for `request_timeout`. The messages have three new fields, which earlier releases ignore. `BenchmarkSimulatedDrain/drop=10` makes 94.2, 94.8 and 93.8% of the gateway's rate, against the 94.5, 94.7 and 95.0% of an earlier commit.
 
 **What remains.** Three of four runs with the fix had 101 calls for up to 2 s. By reading, the new process uses its fallback share, which needs no lease, before the others' calls have ended. If all nodes' processes are killed together, none has the counts.
 
