@@ -7,22 +7,29 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// newFastWorkers has measured that workers are faster, so only the load and processorCount can withhold them.
+func newFastWorkers(processorCount int) *parallelWorkers {
+	return &parallelWorkers{
+		processorCount: processorCount, getElapsed: func() time.Duration { return time.Second },
+		mode: executionModeSelector{commandDurations: [2]time.Duration{modeSerial: 2, modeParallel: 1}},
+	}
+}
+
 func TestOnlyHotPartitionGetsWorkers(t *testing.T) {
 	var nodeTotal uint64
-	hot, cold := parallelWorkers{processorCount: 4}, parallelWorkers{processorCount: 4}
+	hot, cold := newFastWorkers(4), newFastWorkers(4)
 	for now := time.Duration(0); now < time.Second; now += 5 * time.Millisecond {
 		nodeTotal += 100
 		hot.recordItems(80, nodeTotal-20, now, now+3*time.Millisecond)
 		cold.recordItems(20, nodeTotal, now, now+3*time.Millisecond)
 	}
-	hot.getElapsed, hot.mode.commandDurations = func() time.Duration { return time.Second }, [2]time.Duration{modeSerial: 2, modeParallel: 1}
 	require.Equal(t, 3, hot.GetWorkerCount(128))
 	require.Equal(t, 2, hot.GetWorkerCount(2*minCommandsPerWorker))
 	require.Less(t, cold.GetWorkerCount(128), 2)
 }
 
 func TestMostlyIdleApplyLoopGetsNoWorkers(t *testing.T) {
-	workers := parallelWorkers{processorCount: 4}
+	workers := newFastWorkers(4)
 	for now := time.Duration(0); now < time.Second; now += 5 * time.Millisecond {
 		workers.recordItems(80, workers.lastNodeTotal+80, now, now+2*time.Millisecond)
 	}
@@ -30,7 +37,7 @@ func TestMostlyIdleApplyLoopGetsNoWorkers(t *testing.T) {
 }
 
 func TestNodeWithTwoProcessorsUsesNoWorkers(t *testing.T) {
-	workers := parallelWorkers{processorCount: 2}
+	workers := newFastWorkers(2)
 	for now := time.Duration(0); now < time.Second; now += 5 * time.Millisecond {
 		workers.recordItems(80, workers.lastNodeTotal+80, now, now+4*time.Millisecond)
 	}
