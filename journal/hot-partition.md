@@ -121,4 +121,4 @@ Four cores cannot offer three times that goodput. With 64 partitions on starved 
 - The handlers of one entity are serial. They could run ahead of the leaves and rows on a second core, which would take up to a quarter off the loop. Handlers read the locks and the store that the loop then changes, so it was not built.
 - A checkpoint moves a backlog's new intents to the rows on the apply loop, in 35 to 72 ms at 5,000/s.
 - At most 32 entries are in flight, which is 80 ms at the shortest distant tick.
-- Admission still counts requests, [not what they will write](node-memory-budget.md#still-open).
+- Admission learns what requests write only from [earlier ones](bugs/large_writes_time_out.md).

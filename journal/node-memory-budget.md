@@ -47,5 +47,5 @@ The first guess for the burst, that waiting groups keep their rows, was only hal
 
 - The peak with a full row cache, above.
 - [Segments that wait for the archive](bugs/segments_wait_in_memory.md).
-- Admission counts requests, not what they will write. The node with 256 partitions accepted the whole burst, and was still writing it after 100 s, at 150 MB a second. It refused other commands meanwhile.
+- Admission learns what requests write only from [earlier ones](bugs/large_writes_time_out.md), so it admits a simultaneous burst. The node with 256 partitions accepted the whole burst, and was still writing it after 100 s, at 150 MB a second. It refused other commands meanwhile.
 - A checkpoint still reads up to 256 MiB of deleted ranges on the shared commit loop. That costs time and, beyond it, the state hash, but no memory.

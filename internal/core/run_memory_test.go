@@ -18,6 +18,8 @@ func (busyMemory) TryAcquirePermit() bool { return false }
 
 func (m busyMemory) AcquirePermit() error { return m.waitForPermit() }
 
+func (busyMemory) RecordLargeRun() {}
+
 func (busyMemory) ChargeOutput(int) {}
 
 func TestWaitForMemoryKeepsNoWritesAndChangesNoResult(t *testing.T) {
@@ -42,4 +44,21 @@ func TestWaitForMemoryKeepsNoWritesAndChangesNoResult(t *testing.T) {
 		_, err = stopping.Apply(entry)
 	}
 	require.ErrorIs(t, err, errStopped)
+}
+
+type largeRunCounter struct {
+	busyMemory
+	runCount int
+}
+
+func (m *largeRunCounter) RecordLargeRun() { m.runCount++ }
+
+func TestOnlyLargeRunsAreRecorded(t *testing.T) {
+	c := newTestCluster(t, 0)
+	memory := &largeRunCounter{busyMemory: busyMemory{func() error { return nil }}}
+	c.partitions[0].runner.Memory = memory
+	c.run("add:a/1:a", "a/1")
+	require.Zero(t, memory.runCount)
+	c.run("add:a/1:a "+formatFillScript("a/1", 4), "a/1")
+	require.Equal(t, 1, memory.runCount)
 }

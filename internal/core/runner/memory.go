@@ -14,6 +14,8 @@ type Memory interface {
 	TryAcquirePermit() bool
 	// AcquirePermit waits for a permit. An error is a fault of the host.
 	AcquirePermit() error
+	// RecordLargeRun follows each run whose writes exceed largeRunBytes.
+	RecordLargeRun()
 	// ChargeOutput counts byteCount like a write of the entry, and so may wait for a permit.
 	ChargeOutput(byteCount int)
 }
@@ -22,7 +24,10 @@ type Memory interface {
 // the wait. Waiting inside the run would occupy an instance of the module, which the holders of the permits need.
 func (r *Runner) RunHandler(c *Call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
 	outcome, space := r.invokeHandler(c, fetched, unixNanos, seed), r.workspace
-	if space.writtenBytes <= largeRunBytes || r.Memory == nil || c.IsQuery() || r.Memory.TryAcquirePermit() {
+	if space.writtenBytes <= largeRunBytes || r.Memory == nil || c.IsQuery() {
+		return outcome
+	}
+	if r.Memory.RecordLargeRun(); r.Memory.TryAcquirePermit() {
 		return outcome
 	}
 	space.resetForRun(r, c, fetched)

@@ -48,6 +48,20 @@ func TestSustainedOverloadIsRefusedBeforeTheApplyLoop(t *testing.T) {
 	c.requireResult(fmt.Sprint(totalCount), c.call(newQuery("get:a/1:a", "a/1")))
 }
 
+func TestCommandsAreRefusedWhileMemoryIsOverloaded(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 1)
+	isOverloaded := true
+	c.groups[0].getLeader().config.IsMemoryOverloaded = func() bool { return isOverloaded }
+	refusal := c.call(c.newCommand("add:a/1:a", "a/1"))
+	require.Equal(t, wire.Code_CODE_OVERLOADED, refusal.Code)
+	require.True(t, refusal.AtCapacity)
+	c.requireResult("-", c.call(newQuery("get:a/1:a", "a/1")))
+
+	isOverloaded = false
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.requireResult("1", c.call(newQuery("get:a/1:a", "a/1")))
+}
+
 func TestSlowerCommitsCauseNoLimitBelowThePipelineCapacity(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 1)
 	c.offerCommands(1, 100*time.Millisecond)

@@ -86,6 +86,8 @@ type Config struct {
 	Workers runner.Workers
 	// Memory may be nil. It belongs to Store.
 	Memory runner.Memory
+	// IsMemoryOverloaded, if set, reports from any goroutine that a new command would wait too long for Memory.
+	IsMemoryOverloaded func() bool
 	// Archive may be nil; the ledger then stays in Store, and every released entry is stable. Only tests run without one.
 	Archive *checkpoint.Archive
 	// An Archive requires the next four. Frontier is shared by the partitions of a node.

@@ -8,10 +8,18 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
+// memoryRetryDelay is about the time in which a node executes the large entries that wait for its memory.
+const memoryRetryDelay = 250 * time.Millisecond
+
 // Handle implements group.Service.
 func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) {
 	if refusal := p.readiness.RefuseRenewableID(message); refusal != nil {
 		respond(refusal)
+		return
+	}
+	if message.GetCommand() != nil && p.config.IsMemoryOverloaded != nil && p.config.IsMemoryOverloaded() {
+		p.requests.CountError(message)
+		respond(request.NewCapacityRefusal(memoryRetryDelay))
 		return
 	}
 	r := request.New(message, respond, p.loop.GetElapsed())

@@ -11,6 +11,9 @@ package storage
 //
 // A group may be unable to commit for any length of time. So while the charges are at their limit, no group of the node
 // begins an uncommitted entry, and the entries that wait for a permit ignore the limit after releaseTimeout.
+//
+// A logged command can no longer be refused. So while many entries wait for a permit, the groups whose handlers
+// have lately had large outputs admit no command. See journal/bugs/large_writes_time_out.md.
 
 import (
 	"errors"
@@ -30,6 +33,10 @@ const (
 	maxUncommittedBytes = 128 << 20
 	// releaseTimeout is how long maxUncommittedBytes withholds permits after each change of the charges.
 	releaseTimeout = time.Second
+	// maxWaiterCount is the number of entries that wait for a permit at which the node is overloaded.
+	maxWaiterCount = 2 * maxPermitCount
+	// largeRunExpiry is how long a group is expected to have further large runs after one.
+	largeRunExpiry = 5 * time.Second
 )
 
 var errMemoryClosed = errors.New("the node has stopped while an entry waited for memory")
@@ -47,6 +54,8 @@ type EntryMemory struct {
 	releaseDeadline    time.Time
 	// mediumCount counts the MemoryCharges with isMedium.
 	mediumCount atomic.Int64
+	// waiterCount is nextTicket minus servedTicket.
+	waiterCount atomic.Int64
 }
 
 // NewEntryMemory returns an EntryMemory for one Store.
@@ -76,6 +85,8 @@ func (m *EntryMemory) acquirePermit(onWake func()) bool {
 	if onWake == nil && !isGranted() {
 		return false
 	}
+	m.waiterCount.Add(1)
+	defer m.waiterCount.Add(-1)
 	for m.nextTicket++; !isGranted(); {
 		if m.isClosed {
 			return false
@@ -114,6 +125,8 @@ type MemoryCharge struct {
 	hasPermit, isMedium bool
 	// writtenBytes counts the writes of the current entry, and uncommittedBytes is the group's charge.
 	writtenBytes, uncommittedBytes int
+	// largeRunTime is nil, or the time of the last RecordLargeRun. Any goroutine may read it.
+	largeRunTime atomic.Pointer[time.Time]
 }
 
 // GetMemoryCharge returns the State's only MemoryCharge.
@@ -121,6 +134,19 @@ func (s *State) GetMemoryCharge() *MemoryCharge { return &s.charge }
 
 // TryAcquirePermit gives the current entry a permit if that needs no wait, and reports whether it has one.
 func (c *MemoryCharge) TryAcquirePermit() bool { return c.acquirePermit(nil) }
+
+// RecordLargeRun follows a run of a handler whose writes alone need a permit.
+func (c *MemoryCharge) RecordLargeRun() {
+	if c.memory != nil {
+		c.largeRunTime.Store(new(time.Now()))
+	}
+}
+
+// IsOverloaded reports whether a new command of the group is likely to wait for a permit behind maxWaiterCount others. It is safe for concurrent use.
+func (c *MemoryCharge) IsOverloaded() bool {
+	runTime := c.largeRunTime.Load()
+	return runTime != nil && c.memory.waiterCount.Load() >= maxWaiterCount && time.Since(*runTime) < largeRunExpiry
+}
 
 // AcquirePermit waits until the current entry has a permit. It fails only after EntryMemory.Close.
 func (c *MemoryCharge) AcquirePermit() error {

@@ -132,6 +132,31 @@ func TestEachChargeAboveTheLimitRestartsTheReleaseTimeout(t *testing.T) {
 	})
 }
 
+func TestOnlyGroupsWithLargeRunsAreOverloadedByWaitersForPermits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, states := openBoundedStates(t, maxWaiterCount+2)
+		f.entryMemory.addCharge(maxPermitCount, 0)
+		large, small := states[0].GetMemoryCharge(), states[1].GetMemoryCharge()
+		large.RecordLargeRun()
+		for _, state := range states[2:] {
+			require.False(t, large.IsOverloaded())
+			require.False(t, *startWrite(state, largeEntryBytes))
+		}
+		require.True(t, large.IsOverloaded())
+		require.False(t, small.IsOverloaded())
+
+		time.Sleep(largeRunExpiry)
+		require.False(t, large.IsOverloaded())
+		large.RecordLargeRun()
+		require.True(t, large.IsOverloaded())
+		f.entryMemory.addCharge(-1, 0)
+		synctest.Wait()
+		require.False(t, large.IsOverloaded())
+		f.entryMemory.Close()
+		synctest.Wait()
+	})
+}
+
 func TestBuffersThatWaitForTheCommitLoopAreBounded(t *testing.T) {
 	f, states := openBoundedStates(t, 100)
 	bufferedBytes := 0
