@@ -1028,3 +1028,16 @@ A model that wrote none of these changes read them. It planted no faults.
 | The expected failure of a reused ID's dependent is an ordinary test | As strict, but **its known issue was wider** than the fix. An owner with another key has [its own](bugs/other_owner_inherits_dependent_mark.md) now. |
 | The expected failure of an omitted payment has a return in both readings | As strict. Its earlier case is an ordinary test. |
 | `TestDeclineAfterTheSettlementIsAReturn` expects one more count, and the end-to-end test of jobs one more record | Stricter. |
+
+## The hot partition
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `TestEntriesBehindALargeUncommittedOneWaitForTheirCommit` writes 64 MiB instead of 2 MiB, and appends before the first commit | Deliberately replaced, and as strict for the new limit. The dropped case, that an entry behind a skipped one waits too, is the behaviour that was removed. Its opposite and the rollback have new tests. | |
+| `TestOnlyHotPartitionGetsWorkers` presets the timings of the hot partition | As strict only by accident. The three assertions that expect no workers had no timings, so their first entry would be serial anyway. Without its limit, each would have failed only through a nil clock. | All of them now prefer workers by timing. |
+| `flow`'s model calls `CountQueuedEntries` and `RecordProposal` | As strict. Without a round trip the count is its argument, and no delay is added, so the earlier tests run as before. | |
+| `TestUncommittedEntryStaysChargedUntilItEnds`, unchanged | **It failed under the race detector on a busy machine,** where the timer of `releaseTimeout` fired during the test. | It runs in virtual time, with the same assertions. |
+
+The simulator still defers no entry. With an overlay that reported a quarter of its checks as full, seeds 1 to 40 passed.
