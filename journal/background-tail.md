@@ -32,6 +32,18 @@ Stacks from the 15 machines show the same for periodic checkpoints, and for the 
 The drain saturates the four cores, and neither build wrote a checkpoint on an apply loop for long at that rate. The run at 15,000 was not repeated.
 One new run also had a p99 of 0.9 s before its drain, without any wait for a checkpoint. It is not explained.
 
+**A second comparison attributes that to the machine.** Today's code ran with and without these changes, and the counts cover the 45 s after the stub's return.
+
+| Pair | CPU time of the node, with; without | Read calls, in thousands | Worst p99 of 10 s |
+|---|---|---|---|
+| In turn, 10,000 a second | 90; 92 s | 940; 1,416 | 0.5; 1.1 s |
+| In turn, 10,000 a second | 72; 88 s | 872; 1,333 | 100; 2.2 s |
+| Together on the same cores, 5,000 a second each, default retention | 40; 40 s | 385; 570 | 3.2; 7.8 s |
+| The same, beside tests | 39; 39 s | 370; 522 | 25; 26 s |
+
+The bytes allocated were within 4%, except in the run with 100 s, which did less work. The machine's load was about 100 then, the node logged that its process stalled, and unchanged
+range deletions took over ten times as long for each byte. The generator repeated each refused call, which prolonged that overload. No pair shows a gain in CPU time.
+
 The last two changes come from reading the code, and neither was seen in a run.
 
 ## What failed

@@ -979,7 +979,7 @@ A model that wrote none of these changes read them. It planted no faults.
 
 ## Second reading of the clients' overload timeout, and of checkpoints in a drain
 
-A model that wrote none of these changes read them. It planted no faults.
+A model that wrote none of these changes read them. It then raised the timeout in the TypeScript cluster tests and in the tests of `daemon` too, to the 30 s that they had before.
 
 | Change | Verdict | Action |
 |---|---|---|
