@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
 """Runs one host's part of the trials of ../where-the-time-goes.md, from the repository's root.
 
-bin/ must hold quorate (built with trace.patch), floor, claims.module and weed.gz (SeaweedFS). After `create`, copy bin/ to
-every host, and run the same steps on all of them at once. Nothing is authenticated but the nodes, so use a private network.
+$BUILD_DIRECTORY must hold quorate and its claims.module, and its parent floor, histograms and weed.gz (SeaweedFS). After `create`, copy
+them to every host, and run the same steps on all of them at once. Nothing is authenticated but the nodes, so use a private network.
 
-    run.py create BASE_PORT PARTITIONS NODE_HOSTS ARCHIVE_HOSTS GENERATOR_HOSTS STUB_HOST     (hosts of zones a, b, c in turn)
+    run.py create BASE_PORT PARTITIONS NODE_HOSTS ARCHIVE_HOSTS GENERATOR_HOSTS STUB_HOST [DEDUP_RETENTION]    (hosts of zones a, b, c in turn)
     run.py HOST DATA_DIRECTORY OUTPUT_DIRECTORY STEP...
 
-A step is start, floor:LABEL:RATE:SECONDS, bench:LABEL:RATE:SECONDS:MEMBERS[:always], export or stop.
+A step is start[:profile], floor:LABEL:RATE:SECONDS, bench:LABEL:RATE:SECONDS:MEMBERS[:always], gateway:up|down, export or stop.
+Each start needs a DATA_DIRECTORY with a new name. With `profile`, the nodes are profiled throughout.
 """
 import datetime
+import gzip
 import json
 import os
 import shutil
@@ -23,7 +25,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-BIN = Path("bin").resolve()
+BIN = Path(os.environ.get("BUILD_DIRECTORY", "bin/new")).resolve()
 QUORATE, CLUSTER_FILE = BIN / "quorate", BIN / "cluster/cluster.json"
 CREDENTIALS = {"access_key_id": "benchmark", "secret_access_key": "benchmark"}
 # These are offsets from the base port. An archive has eight ports, of which the first serves S3.
@@ -31,7 +33,7 @@ CLOCK_PORT, STUB_PORT, NODE_PORT, FLOOR_PORT, ARCHIVE_PORT = 0, 1, 10, 30, 50
 SETUP_SECONDS, WARMUP_SECONDS, TIMEOUT_SECONDS = 20, 10, 300
 
 
-def create_cluster(base_port, partition_count, nodes, archives, generators, stub):
+def create_cluster(base_port, partition_count, nodes, archives, generators, stub, dedup_retention="3m"):
     layout = {"port": int(base_port), "partitions": int(partition_count), "nodes": nodes.split(","),
               "archives": archives.split(","), "generators": generators.split(","), "stub": stub}
     port = layout["port"]
@@ -39,12 +41,14 @@ def create_cluster(base_port, partition_count, nodes, archives, generators, stub
                   "zone": "abc"[index], **CREDENTIALS} for index, host in enumerate(layout["archives"])]
     stub_url = f"http://{stub}:{port + STUB_PORT}/v1"
     specification = {
-        "partitions": layout["partitions"], "dedup_retention": "3m",
+        "partitions": layout["partitions"], "dedup_retention": dedup_retention,
         "nodes": [{"url": f"https://{host}:{port + NODE_PORT + index}", "zone": "abc"[index % 3]} for index, host in enumerate(layout["nodes"])],
         "archive": {**locations[0], "key_file": "archive-keys", "other_locations": locations[1:]},
         "gateways": [{"name": "bank", "url": f"{stub_url}/payouts", "bulk_url": f"{stub_url}/payouts/bulk", "lookup_url": f"{stub_url}/payouts",
                       "list_url": f"{stub_url}/payments", "allow_plain_http": True, "key_retention": "24h", "request_timeout": "10s",
                       "requests_per_second": 200_000, "max_concurrency": 16_384}]}
+    if b"allow-plain-http" not in subprocess.check_output([QUORATE, "cluster", "create", "--help"]):
+        del specification["gateways"][0]["allow_plain_http"]
     (BIN / "layout.json").write_text(json.dumps(layout))
     (BIN / "specification.json").write_text(json.dumps(specification))
     shutil.rmtree(BIN / "cluster", ignore_errors=True)
@@ -99,7 +103,7 @@ class Host:
             connection.settimeout(0.5)
             try:
                 send_time = time.time()
-                connection.sendto(f"{self.name} {label}".encode(), self.clock_address)
+                connection.sendto(f"{self.name} {self.data.name}/{label}".encode(), self.clock_address)
                 reply = connection.recv(200)
                 return send_time, time.time(), *map(float, reply.split())
             except OSError:
@@ -137,7 +141,7 @@ class Host:
     def start_archive(self, index):
         directory, port = self.data / f"archive{index}", self.port + ARCHIVE_PORT + 8 * index
         directory.mkdir()
-        subprocess.run(f"gunzip < '{BIN}/weed.gz' > weed && chmod +x weed", shell=True, check=True, cwd=directory)
+        subprocess.run(f"gunzip < '{BIN.parent}/weed.gz' > weed && chmod +x weed", shell=True, check=True, cwd=directory)
         (directory / "identities.json").write_text(json.dumps({"identities": [
             {"name": "anonymous", "actions": ["Admin"]},
             {"name": "benchmark", "credentials": [{"accessKey": "benchmark", "secretKey": "benchmark"}], "actions": ["Admin"]}]}))
@@ -148,7 +152,7 @@ class Host:
         for path, body in (("audit", b""), ("audit/ready", b"1")):
             retry_call(lambda: urllib.request.urlopen(urllib.request.Request(f"http://127.0.0.1:{port}/{path}", body, method="PUT"), timeout=10))
 
-    def run_start(self):
+    def run_start(self, profile=""):
         self.start_daemon(f"machine-{self.name}", sys.executable, __file__, self.name, self.data, self.output, "sample")
         if self.name == self.layout["stub"]:
             self.start_daemon("stub", QUORATE, "gateway-stub", "--data-dir", self.data / "stub", "--listen", f"{self.listen_host}:{self.port + STUB_PORT}")
@@ -157,8 +161,10 @@ class Host:
         self.wait_for_hosts("archives")
         shutil.copytree(BIN / "cluster", self.data / "cluster")
         for index in self.list_indexes("nodes"):
-            self.start_daemon(f"n{index + 1}", QUORATE, "node", "--config", self.data / f"cluster/n{index + 1}.json",
-                              QUORATE_PHASE_TRACE=str(self.logs / f"n{index + 1}.trace"), GODEBUG="gctrace=1")
+            path = self.data / f"cluster/n{index + 1}.json"
+            path.write_text(json.dumps(json.loads(path.read_text()) | {"enable_profiling": True}))
+            self.start_daemon(f"n{index + 1}", QUORATE, "node", "--config", path, QUORATE_PHASE_TRACE=str(self.logs / f"n{index + 1}.trace"), GODEBUG="gctrace=1")
+            self.start_daemon(f"observer{index + 1}", sys.executable, __file__, self.name, self.data, self.output, f"observe:{index}:{profile}")
         self.wait_for_hosts("nodes")
         if self.is_first_generator:
             time.sleep(3)
@@ -171,10 +177,10 @@ class Host:
         self.wait_for_hosts(f"{label}-ready")
         for index in self.list_indexes("nodes"):
             (directory := self.data / f"floor{index}").mkdir(exist_ok=True)
-            nodes.append(self.start_process(f"floor{index}", BIN / "floor", "node", *flags, "--index", index, "--data-dir", directory, "--window", 64, "--slot", "1ms"))
+            nodes.append(self.start_process(f"floor{index}", BIN.parent / "floor", "node", *flags, "--index", index, "--data-dir", directory, "--window", 64, "--slot", "1ms"))
         try:
             time.sleep(2)
-            loads = {f"{label}-g{index}": self.start_process(f"{label}-g{index}", BIN / "floor", "load", *flags, "--duration", f"{seconds}s",
+            loads = {f"{label}-g{index}": self.start_process(f"{label}-g{index}", BIN.parent / "floor", "load", *flags, "--duration", f"{seconds}s",
                                                              "--rate", int(rate) // len(self.layout["generators"])) for index in self.list_indexes("generators")}
             for name, load in loads.items():
                 print(name, load.wait(), (self.logs / f"{name}.out").read_text(), (self.logs / f"{name}.log").read_text()[-300:], end="", flush=True)
@@ -190,15 +196,40 @@ class Host:
         if self.is_first_generator:
             print(*fields, file=open(self.logs / "trials.out", "a"))
 
-    def save_metrics(self, label):
-        context = ssl.create_default_context(cafile=BIN / "cluster/tls/ca.pem")
-        for index in self.list_indexes("nodes"):
-            request = urllib.request.Request(f"https://{self.name}:{self.port + NODE_PORT + index}/metrics",
-                                             headers={"Authorization": "Bearer " + json.loads(CLUSTER_FILE.read_text())["token"]})
-            try:
-                (self.logs / f"{label}-n{index + 1}.metrics").write_bytes(urllib.request.urlopen(request, timeout=5, context=context).read())
-            except OSError as error:
-                print(f"read the metrics of n{index + 1}: {error}")
+    def read_node(self, index, path):
+        request = urllib.request.Request(f"https://{self.name}:{self.port + NODE_PORT + index}/{path}",
+                                         headers={"Authorization": "Bearer " + json.loads(CLUSTER_FILE.read_text())["token"]})
+        try:
+            return urllib.request.urlopen(request, timeout=20, context=ssl.create_default_context(cafile=BIN / "cluster/tls/ca.pem")).read()
+        except OSError as error:
+            print(f"read {path} of n{index + 1}: {error}", file=sys.stderr)
+            time.sleep(1)
+            return b""
+
+    def save_profiles(self, index):
+        while True:
+            start_time = round(time.time())
+            if profile := self.read_node(index, f"debug/pprof/profile?seconds={10 - start_time % 10}"):
+                (self.logs / f"n{index + 1}-{start_time}.prof").write_bytes(gzip.decompress(profile))
+
+    def run_observe(self, index, profile):
+        """Prints the node's series that have changed, every 2 s. With profile, it also saves goroutine dumps, and a CPU profile of each 10 s."""
+        index, previous_lines = int(index), set()
+        if profile:
+            threading.Thread(target=self.save_profiles, args=(index,), daemon=True).start()
+        while True:
+            time.sleep(2 - time.time() % 2)
+            now, text = time.time(), self.read_node(index, "metrics").decode()
+            if lines := {line for line in text.splitlines() if line[0] != "#" and "_bucket{" not in line}:
+                removed = {line.rpartition(" ")[0] for line in previous_lines} - {line.rpartition(" ")[0] for line in lines}
+                print(f"time {now:.0f}", *sorted(lines - previous_lines), *(f"{series} nan" for series in removed), sep="\n", flush=True)
+                previous_lines = lines
+            if profile:
+                with open(self.logs / f"n{index + 1}.goroutines", "ab") as file:
+                    file.write(f"time {time.time():.1f}\n".encode() + self.read_node(index, "debug/pprof/goroutine?debug=1"))
+
+    def run_gateway(self, state):
+        urllib.request.urlopen(f"http://{self.layout['stub']}:{self.port + STUB_PORT}/control", json.dumps({"down": state == "down"}).encode(), timeout=10)
 
     def run_bench(self, label, rate, seconds, member_count, always=""):
         """Offers rate commands a second, and 5% strong reads beside them."""
@@ -211,23 +242,23 @@ class Host:
         generators = {f"{label}-g{index}": self.start_process(
             f"{label}-g{index}", QUORATE, "bench", "--cluster", CLUSTER_FILE, "--call-log", f"http://{self.layout['stub']}:{self.port + STUB_PORT}/calls",
             "--scenario", "timeline", "--rate", round(int(rate) / 0.95 / len(self.layout["generators"])), "--reads", 0.05, "--members", member_count,
-            "--duration", f"{seconds}s", "--interval", "10s", "--warmup", f"{WARMUP_SECONDS}s", "--json",
+            "--duration", f"{seconds}s", "--interval", "10s", "--warmup", f"{WARMUP_SECONDS}s", "--json", "--record", self.data / f"{label}-g{index}.record",
             "--start-at", datetime.datetime.fromtimestamp(start_time, datetime.UTC).isoformat(),
             QUORATE_PHASE_TRACE=str(self.logs / f"{label}-g{index}.trace")) for index in self.list_indexes("generators")}
-        for suffix, offset in (("start", WARMUP_SECONDS - 1), ("end", WARMUP_SECONDS + int(seconds))):
-            time.sleep(max(0, start_time + offset - time.time()))
-            self.save_metrics(f"{label}-{suffix}")
+        time.sleep(max(0, start_time + WARMUP_SECONDS + int(seconds) - time.time()))
         for name, generator in generators.items():
             print(name, generator.wait(), (self.logs / f"{name}.log").read_text()[-900:], flush=True)
+            subprocess.run(BIN.parent / "histograms", stdin=open(self.data / f"{name}.record"), stdout=open(self.logs / f"{name}.histograms", "w"))
         self.wait_for_hosts(f"{label}-done")
 
     def run_export(self):
         self.output.mkdir(parents=True, exist_ok=True)
         shutil.copy(BIN / "layout.json", self.logs)
-        subprocess.run(f"tar -C '{self.logs}' --exclude='archive*' -c . | xz -T0 -3 --block-size=4MiB > '{self.output}/{self.name}.tar.xz'", shell=True, check=True)
+        subprocess.run(f"tar -C '{self.logs}' --exclude='archive*' -c . | xz -T0 -3 --block-size=16MiB > '{self.output}/{self.name}.tar.xz'", shell=True, check=True)
         print((self.output / f"{self.name}.tar.xz").stat().st_size, "bytes")
 
     def run_stop(self):
+        time.sleep(1)  # The other hosts may still be reading the last barrier.
         for path in self.data.glob("*.pid"):
             try:
                 os.kill(int(path.read_text()), signal.SIGKILL)
