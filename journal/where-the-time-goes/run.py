@@ -7,8 +7,8 @@ them to every host, and run the same steps on all of them at once. Nothing is au
     run.py create BASE_PORT PARTITIONS NODE_HOSTS ARCHIVE_HOSTS GENERATOR_HOSTS STUB_HOST [DEDUP_RETENTION]    (hosts of zones a, b, c in turn)
     run.py HOST DATA_DIRECTORY OUTPUT_DIRECTORY STEP...
 
-A step is start[:profile], floor:LABEL:RATE:SECONDS, bench:LABEL:RATE:SECONDS:MEMBERS[:always], gateway:up|down, export or stop.
-Each start needs a DATA_DIRECTORY with a new name. With `profile`, the nodes are profiled throughout.
+A step is start, floor:LABEL:RATE:SECONDS, bench:LABEL:RATE:SECONDS:MEMBERS[:always], overload:LABEL:RATE:SECONDS:MEMBERS, profile,
+gateway:up|down, export or stop. Each start needs a DATA_DIRECTORY with a new name. `bench` repeats a refused command, and `overload` counts it.
 """
 import datetime
 import gzip
@@ -30,7 +30,7 @@ QUORATE, CLUSTER_FILE = BIN / "quorate", BIN / "cluster/cluster.json"
 CREDENTIALS = {"access_key_id": "benchmark", "secret_access_key": "benchmark"}
 # These are offsets from the base port. An archive has eight ports, of which the first serves S3.
 CLOCK_PORT, STUB_PORT, NODE_PORT, FLOOR_PORT, ARCHIVE_PORT = 0, 1, 10, 30, 50
-SETUP_SECONDS, WARMUP_SECONDS, TIMEOUT_SECONDS = 20, 10, 300
+SETUP_SECONDS, WARMUP_SECONDS, TIMEOUT_SECONDS = 25, 10, 300
 
 
 def create_cluster(base_port, partition_count, nodes, archives, generators, stub, dedup_retention="3m"):
@@ -152,8 +152,12 @@ class Host:
         for path, body in (("audit", b""), ("audit/ready", b"1")):
             retry_call(lambda: urllib.request.urlopen(urllib.request.Request(f"http://127.0.0.1:{port}/{path}", body, method="PUT"), timeout=10))
 
-    def run_start(self, profile=""):
-        self.start_daemon(f"machine-{self.name}", sys.executable, __file__, self.name, self.data, self.output, "sample")
+    def start_sampler(self):
+        if not (self.data / f"machine-{self.name}.pid").exists():
+            self.start_daemon(f"machine-{self.name}", sys.executable, __file__, self.name, self.data, self.output, "sample")
+
+    def run_start(self):
+        self.start_sampler()
         if self.name == self.layout["stub"]:
             self.start_daemon("stub", QUORATE, "gateway-stub", "--data-dir", self.data / "stub", "--listen", f"{self.listen_host}:{self.port + STUB_PORT}")
         for index in self.list_indexes("archives"):
@@ -164,7 +168,7 @@ class Host:
             path = self.data / f"cluster/n{index + 1}.json"
             path.write_text(json.dumps(json.loads(path.read_text()) | {"enable_profiling": True}))
             self.start_daemon(f"n{index + 1}", QUORATE, "node", "--config", path, QUORATE_PHASE_TRACE=str(self.logs / f"n{index + 1}.trace"), GODEBUG="gctrace=1")
-            self.start_daemon(f"observer{index + 1}", sys.executable, __file__, self.name, self.data, self.output, f"observe:{index}:{profile}")
+            self.start_daemon(f"observer{index + 1}", sys.executable, __file__, self.name, self.data, self.output, f"observe:{index}")
         self.wait_for_hosts("nodes")
         if self.is_first_generator:
             time.sleep(3)
@@ -174,6 +178,7 @@ class Host:
     def run_floor(self, label, rate, seconds):
         addresses = ",".join(f"{host}:{self.port + FLOOR_PORT + index}" for index, host in enumerate(self.layout["nodes"]))
         flags, nodes = ["--nodes", addresses, "--zones", 3, "--groups", self.layout["partitions"]], []
+        self.start_sampler()
         self.wait_for_hosts(f"{label}-ready")
         for index in self.list_indexes("nodes"):
             (directory := self.data / f"floor{index}").mkdir(exist_ok=True)
@@ -206,56 +211,68 @@ class Host:
             time.sleep(1)
             return b""
 
-    def save_profiles(self, index):
-        while True:
-            start_time = round(time.time())
-            if profile := self.read_node(index, f"debug/pprof/profile?seconds={10 - start_time % 10}"):
-                (self.logs / f"n{index + 1}-{start_time}.prof").write_bytes(gzip.decompress(profile))
+    def run_profile(self):
+        for index in self.list_indexes("nodes"):
+            self.start_daemon(f"profiler{index + 1}", sys.executable, __file__, self.name, self.data, self.output, f"save_profiles:{index}")
 
-    def run_observe(self, index, profile):
-        """Prints the node's series that have changed, every 2 s. With profile, it also saves goroutine dumps, and a CPU profile of each 10 s."""
-        index, previous_lines = int(index), set()
-        if profile:
-            threading.Thread(target=self.save_profiles, args=(index,), daemon=True).start()
+    def run_save_profiles(self, index):
+        """Saves a goroutine dump and a CPU profile for each 10 s."""
+        while True:
+            path = self.logs / f"n{int(index) + 1}-{round(time.time())}"
+            path.with_suffix(".goroutines").write_bytes(self.read_node(int(index), "debug/pprof/goroutine?debug=1"))
+            if profile := self.read_node(int(index), f"debug/pprof/profile?seconds={10 - round(time.time()) % 10}"):
+                path.with_suffix(".prof").write_bytes(gzip.decompress(profile))
+
+    def run_observe(self, index):
+        """Prints the node's series that have changed, every 2 s."""
+        previous_lines = set()
         while True:
             time.sleep(2 - time.time() % 2)
-            now, text = time.time(), self.read_node(index, "metrics").decode()
+            now, text = time.time(), self.read_node(int(index), "metrics").decode()
             if lines := {line for line in text.splitlines() if line[0] != "#" and "_bucket{" not in line}:
                 removed = {line.rpartition(" ")[0] for line in previous_lines} - {line.rpartition(" ")[0] for line in lines}
                 print(f"time {now:.0f}", *sorted(lines - previous_lines), *(f"{series} nan" for series in removed), sep="\n", flush=True)
                 previous_lines = lines
-            if profile:
-                with open(self.logs / f"n{index + 1}.goroutines", "ab") as file:
-                    file.write(f"time {time.time():.1f}\n".encode() + self.read_node(index, "debug/pprof/goroutine?debug=1"))
 
     def run_gateway(self, state):
         urllib.request.urlopen(f"http://{self.layout['stub']}:{self.port + STUB_PORT}/control", json.dumps({"down": state == "down"}).encode(), timeout=10)
 
-    def run_bench(self, label, rate, seconds, member_count, always=""):
-        """Offers rate commands a second, and 5% strong reads beside them."""
-        for name in [f"n{index + 1}" for index in self.list_indexes("nodes")] + [f"{label}-g{index}" for index in self.list_indexes("generators")]:
+    def offer_load(self, label, rate, seconds, member_count, always, flags):
+        """Offers rate commands a second, and 5% strong reads beside them. flags maps a generator's name to its further flags."""
+        for name in [f"n{index + 1}" for index in self.list_indexes("nodes")] + list(flags):
             (path := self.logs / f"{name}.trace.always").touch()
             if not always:
                 path.unlink()
-        start_time = int(self.wait_for_hosts(f"{label}-ready") + SETUP_SECONDS + 10) // 10 * 10
-        self.record_trial("bench", label, start_time + WARMUP_SECONDS, seconds, always)
-        generators = {f"{label}-g{index}": self.start_process(
-            f"{label}-g{index}", QUORATE, "bench", "--cluster", CLUSTER_FILE, "--call-log", f"http://{self.layout['stub']}:{self.port + STUB_PORT}/calls",
-            "--scenario", "timeline", "--rate", round(int(rate) / 0.95 / len(self.layout["generators"])), "--reads", 0.05, "--members", member_count,
-            "--duration", f"{seconds}s", "--interval", "10s", "--warmup", f"{WARMUP_SECONDS}s", "--json", "--record", self.data / f"{label}-g{index}.record",
-            "--start-at", datetime.datetime.fromtimestamp(start_time, datetime.UTC).isoformat(),
-            QUORATE_PHASE_TRACE=str(self.logs / f"{label}-g{index}.trace")) for index in self.list_indexes("generators")}
-        time.sleep(max(0, start_time + WARMUP_SECONDS + int(seconds) - time.time()))
+        generators = {name: self.start_process(
+            name, QUORATE, "bench", "--cluster", CLUSTER_FILE, "--call-log", f"http://{self.layout['stub']}:{self.port + STUB_PORT}/calls",
+            "--rate", round(int(rate) / 0.95 / len(self.layout["generators"])), "--reads", 0.05, "--members", member_count,
+            "--duration", f"{seconds}s", "--warmup", f"{WARMUP_SECONDS}s", "--json", *flags[name],
+            QUORATE_PHASE_TRACE=str(self.logs / f"{name}.trace")) for name in flags}
         for name, generator in generators.items():
             print(name, generator.wait(), (self.logs / f"{name}.log").read_text()[-900:], flush=True)
+
+    def run_bench(self, label, rate, seconds, member_count, always=""):
+        start_time = int(self.wait_for_hosts(f"{label}-ready")) + SETUP_SECONDS
+        self.record_trial("bench", label, start_time + WARMUP_SECONDS, seconds, always)
+        names = [f"{label}-g{index}" for index in self.list_indexes("generators")]
+        flags = ["--scenario", "timeline", "--interval", "10s", "--start-at", datetime.datetime.fromtimestamp(start_time, datetime.UTC).isoformat()]
+        self.offer_load(label, rate, seconds, member_count, always, {name: [*flags, "--record", self.data / f"{name}.record"] for name in names})
+        for name in names:
             subprocess.run(BIN.parent / "histograms", stdin=open(self.data / f"{name}.record"), stdout=open(self.logs / f"{name}.histograms", "w"))
+        time.sleep(max(0, start_time + WARMUP_SECONDS + int(seconds) - time.time()))
+        self.wait_for_hosts(f"{label}-done")
+
+    def run_overload(self, label, rate, seconds, member_count):
+        """Each generator starts when its set-up ends, so the recorded start is only the earliest possible one."""
+        self.record_trial("overload", label, int(self.wait_for_hosts(f"{label}-ready")) + WARMUP_SECONDS, seconds, "always")
+        self.offer_load(label, rate, seconds, member_count, "always", {f"{label}-g{index}": [] for index in self.list_indexes("generators")})
         self.wait_for_hosts(f"{label}-done")
 
     def run_export(self):
         self.output.mkdir(parents=True, exist_ok=True)
         shutil.copy(BIN / "layout.json", self.logs)
-        subprocess.run(f"tar -C '{self.logs}' --exclude='archive*' -c . | xz -T0 -3 --block-size=16MiB > '{self.output}/{self.name}.tar.xz'", shell=True, check=True)
-        print((self.output / f"{self.name}.tar.xz").stat().st_size, "bytes")
+        subprocess.run(f"tar -C '{self.logs}' --exclude='archive*' -c . | xz -T0 -3 --block-size=4MiB > '{self.output}/{self.data.name}-{self.name}.tar.xz'", shell=True, check=True)
+        print((self.output / f"{self.data.name}-{self.name}.tar.xz").stat().st_size, "bytes")
 
     def run_stop(self):
         time.sleep(1)  # The other hosts may still be reading the last barrier.
