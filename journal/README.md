@@ -185,6 +185,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 
 - [protocol-5-cost](protocol-5-cost.md): What the fixes of protocol 5 cost the main job
 - [where-the-time-goes](where-the-time-goes.md): A command's time at full size, by phase and by machine, and why the slowest were slowest
+- [tail-at-full-size](tail-at-full-size.md): The causes of a region's slow loss, that table again after the changes, and what stands in the way of each missed target
 - [baseline](baseline.md): The commit against which later versions are measured
 - [load-generator](load-generator.md): Load generator and verifier
 - [gateway-stubs](gateway-stubs.md): Several stubs, and several generators

@@ -170,3 +170,71 @@ Higher rates, for 60 s each with `--provider-skew 0.5`:
 | Payment hold after it | 150 s, under load for 40 s | | 86 s |
 
 † With an experimental window of entries in flight, which was not kept.
+
+## Before the work on the tail
+
+### Earlier: One machine
+
+Commit `b063bac7`, built as packaged, on a 32-core AMD EPYC virtual machine with one disk, where an fsync takes 0.2 ms. Five nodes share 10 cores, and the archive is a directory.
+Two clusters ran at a time on separate cores, and every finished run passed its checks. Cells list the runs in order.
+**The host took 4%, 4% and 26% of the machine's CPU time from the three rounds**, which raised every p99 and overloaded the nodes in the third. [Quieter runs](superseded-figures.md#one-machine) of an earlier commit had a p99 of 27 ms in the first row.
+
+```sh
+taskset -c 10-15 quorate bench --node-cpus 0-9 FLAGS
+taskset -c 12-23 bench/peers/run postgres-batched --node-cpus 0-9 --payouts bulk --duration 12s
+```
+
+| Flags | CPU a claim, µs | p50, ms | Single p99 | Cross p99 |
+|---|---|---|---|---|
+| `--rate 20000 --payouts bulk` | 372; 314; 480 | 25; 12; 11,000 | 721; 57; 36,000 | 1,001; 103; 37,000 |
+| `--rate 10000 --payouts bulk --partitions 64` | 689; 562; 665 | 22; 14; 463 | 144; 50; 3,441 | 270; 88; 4,231 |
+| `--rate 20000` | 353; 375; 466 | 15; 54; 12,000 | 31; 425; 29,000 | 51; 610; 29,000 |
+| `--rate 5000 --duration 15s` | 645; 727; 858 | 7; 8; 56 | 13; 16; 137 | 20; 27; 235 |
+
+The target, half the CPU time of [release `9722a29`](superseded-figures.md#comparisons-of-commits), which took about 465 µs in the first row, is missed. The largest node had 0.7 to 1.2 GiB. At 140 claims a second, 64 partitions use 0.7; 0.8; 1.2 cores, against a target of 0.6.
+At 700 commands a second, on 4,000 members and with payouts queued, [Restate](../docs/performance.md#peers) takes 12,620; 12,517; 12,370 µs a claim, with a p99 of 120; 131; 293 ms.
+
+### Earlier: Cost of output commit
+
+A payout waits for the archive. In the first two rounds above at 20,000/s, the time from its receipt to its gateway call had a p50 of 1.0 to 1.3 s, a p99 of 1.6 to 2.6 s, and a maximum of 2.9 s.
+With 64 partitions, the p50 was 2.2 to 3.2 s, the p99 4.2 and 11.8 s, and the maximum 12.7 s. At 140 claims a second the p99 is 12.5 s.
+
+### Earlier: Three regions
+
+Commit `9280488b` on that machine, with emulated round trips of 25 ms (a-b), 45 ms (a-c) and 65 ms (b-c). Region a goes silent with its archive location, and returns; each period lasts 60 s.
+The host took 12%, 0% and 6% of the CPU time from the three runs. All passed their checks. Times are in ms.
+
+```sh
+taskset -c 25-31 quorate bench --scenario region --nodes 9 --node-cpus 0-23 --rate 10000 --payouts bulk --members 300000
+```
+
+| Period | Single p99 | Cross p99 | Longest gap | Payout p99 | Single and cross p99 with the client's round trip from a, b and c, in the second run |
+|---|---|---|---|---|---|
+| Normal | 154; 40; 67 | 268; 76; 122 | 231; 117; 119 | 7,700; 7,600; 7,800 | 40 and 76, 66 and 101, 86 and 121 |
+| Without a | 85; 82; 84 | 165; 160; 164 | 590; 572; 583 | 5,600; 5,400; 5,300 | None, 81 and 161, 148 and 226 |
+| a returns | 93; 81; 88 | 215; 158; 165 | 728; 650; 477 | 5,600; 4,600; 4,500 | 106 and 181, 84 and 160, 146 and 221 |
+
+The targets are a p99 of 45 and 110 ms, 85 and 220 ms without a, and gaps of 600 ms at the loss and 150 ms at the return. The first holds only in the undisturbed run. The last is missed here; these runs precede a fix of the return's handover, which two runs of the next table have.
+A claim sends 2,300 bytes between regions, and archives another 750 there.
+
+### Earlier: Fifteen machines in three regions
+
+Five 8-core AMD EPYC virtual machines in each region, with 64 partitions, TLS, bulk payouts and a SeaweedFS archive location in each region. Two generators offered 50,000 commands a second on 600,000 members; they and the stub were
+outside the regions, 2 to 4 ms from every node. Idle round trips were 25, 45 and 65 ms, through tunnels that use the machines' own cores, and an fsync took 0.1 to 0.5 ms.
+
+Cells are ranges over [three runs](superseded-figures.md#comparisons-of-commits), each on other machines and **overcommitted hosts**, which took 0.1 to 4.4 cores of a node. The best had an experimental window of entries in flight, which was not kept. Every run held the rate, no command failed, and all answers and payouts passed their checks.
+Region a is cut off for 60 s with its archive location. Times are in ms.
+
+| Period | Single p99 | Cross p99 | Longest gap | Duration |
+|---|---|---|---|---|
+| The floor, before and after | 42 to 152 | 77 to 240 | | |
+| Normal, with a single p50 of 40 to 65 | 78 to 663 | 132 to 762 | | |
+| Without a | 216 to 1,680 | 339 to 1,608 | 922 to 1,291 | |
+| a returns | 189 to 641 | 292 to 716 | 265 to 576 | |
+| A leading node is killed, wiped and rebuilt | 107 to 541 | 207 to 688 | | 18 to 38 s |
+| Rolling restart | 90 to 185 | 171 to 295 | 167 to 304 | 86 to 112 s |
+| Restore of all nodes until ready, with 23 and 143 s of history rolled forward | | | | 107 and 164 s |
+
+**The p99 misses its target of 1.3 times the floor's**, at 1.6 to 5 times its mean. It follows the leaders' machines: in one run, it was 72 ms on one that its host left alone. The gap at the loss was within its target of 1 s in two of these runs.
+A fourth loss, on the last restored cluster, had a gap of 2,089 ms and a single p99 of 6.2 s, and 878 ms at the return, where the target is 150. Both restores kept all 64 audit roots; they followed the load, with 17 to 19 million claims.
+The payment hold has not been timed at this rate since matching became resumable. A leading node's process used 2 to 4 cores, and at most 1.5 GiB.

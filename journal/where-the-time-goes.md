@@ -160,11 +160,11 @@ The cluster held the rate with half of its cores idle. Partition 0 gives way fir
 3. Keep the client from holding one partition's calls for another's backlog when a machine is only slow.
 4. Give each quorum a spare: choose replicas so that a leader needs one of two followers in b, and then send to both. Sending to all gains little before that.
 
-None of these was tried. The earlier suspect, sending each entry to only two followers, is the longest step of just 3%.
+[The later runs](tail-at-full-size.md) have the table after these changes. The earlier suspect, sending each entry to only two followers, is the longest step of just 3%.
 
 ## Method
 
-[`trace.patch`](where-the-time-goes/trace.patch) applies to `b130cf60`, and is not part of the product. It records one single command in 50 and one cross command in 8, with their entries on every replica that does not trail.
+[`trace.patch`](where-the-time-goes/trace.patch) is not part of the product. It and the scripts have since been [updated](tail-at-full-size.md#method); the commands below are for their versions at `eea20bed`, and the patch of that commit applies to `b130cf60`. It records one single command in 50 and one cross command in 8, with their entries on every replica that does not trail.
 [`run.py`](where-the-time-goes/run.py) runs the trials and samples each machine every 50 ms, and [`analyze.py`](where-the-time-goes/analyze.py) prints the tables. The cluster cost 41 core-hours.
 
 ```sh

@@ -7,8 +7,8 @@ them to every host, and run the same steps on all of them at once. Nothing is au
     run.py create BASE_PORT PARTITIONS NODE_HOSTS ARCHIVE_HOSTS GENERATOR_HOSTS STUB_HOST [DEDUP_RETENTION]    (hosts of zones a, b, c in turn)
     run.py HOST DATA_DIRECTORY OUTPUT_DIRECTORY STEP...
 
-A step is start, floor:LABEL:RATE:SECONDS, bench:LABEL:RATE:SECONDS:MEMBERS[:always], overload:LABEL:RATE:SECONDS:MEMBERS, profile,
-gateway:up|down, export or stop. Each start needs a DATA_DIRECTORY with a new name. `bench` repeats a refused command, and `overload` counts it.
+A step is start, floor:LABEL:RATE:SECONDS, bench:LABEL:RATE:SECONDS:MEMBERS[:always], profile,
+gateway:up|down, export or stop. Each start needs a DATA_DIRECTORY with a new name.
 """
 import datetime
 import gzip
@@ -260,12 +260,6 @@ class Host:
         for name in names:
             subprocess.run(BIN.parent / "histograms", stdin=open(self.data / f"{name}.record"), stdout=open(self.logs / f"{name}.histograms", "w"))
         time.sleep(max(0, start_time + WARMUP_SECONDS + int(seconds) - time.time()))
-        self.wait_for_hosts(f"{label}-done")
-
-    def run_overload(self, label, rate, seconds, member_count):
-        """Each generator starts when its set-up ends, so the recorded start is only the earliest possible one."""
-        self.record_trial("overload", label, int(self.wait_for_hosts(f"{label}-ready")) + WARMUP_SECONDS, seconds, "always")
-        self.offer_load(label, rate, seconds, member_count, "always", {f"{label}-g{index}": [] for index in self.list_indexes("generators")})
         self.wait_for_hosts(f"{label}-done")
 
     def run_export(self):
