@@ -129,12 +129,13 @@ Not run again: the drain of two million payouts through kills, 300 nodes, a powe
 
 ## Method
 
-[`run.py`](where-the-time-goes/run.py) runs the trials. [`histograms.go`](where-the-time-goes/histograms.go) reduces each generator's record, and [`timeline.py`](where-the-time-goes/timeline.py) merges them into intervals.
+[`run.py`](where-the-time-goes/run.py) runs the trials. [`histograms.go.txt`](where-the-time-goes/histograms.go.txt) reduces each generator's record, and [`timeline.py`](where-the-time-goes/timeline.py) merges them into intervals.
 [`trace.patch`](where-the-time-goes/trace.patch) now applies to `3875e216`, and [`analyze.py`](where-the-time-goes/analyze.py) prints the phases.
 
 ```sh
 go build -o bin/new/quorate ./cmd/quorate && bin/new/quorate module build examples/claims -o bin/new/claims.module
-go build -C bench/peers -o "$PWD/bin/floor" ./floor && go build -o bin/histograms journal/where-the-time-goes/histograms.go
+go build -C bench/peers -o "$PWD/bin/floor" ./floor
+cp journal/where-the-time-goes/histograms.go.txt /tmp/histograms.go && go build -o bin/histograms /tmp/histograms.go
 gzip < "$(command -v weed)" > bin/weed.gz
 python3 journal/where-the-time-goes/run.py create 7100 64 A1,B1,C1,A2,...,C5 SA,SB,SC G0,G1,G2 STUB 2m
 # Copy bin/ and run.py to every host, and run there:
