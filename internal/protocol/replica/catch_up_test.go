@@ -51,6 +51,7 @@ func (a *absence) requireRetainedLogs() {
 }
 
 func TestAbsentReplicasCatchUpFromTheLogOfAnyLeader(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(*absence){
 		"no fault":         func(*absence) {},
 		"change of leader": func(a *absence) { a.changeLeader() },
@@ -58,6 +59,7 @@ func TestAbsentReplicasCatchUpFromTheLogOfAnyLeader(t *testing.T) {
 		"restart of all":   func(a *absence) { restartMachines(a.present...) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			a := startAbsence(t, 1)
 			for range 3 {
 				a.RunFor(10 * time.Second)
@@ -80,6 +82,7 @@ func TestAbsentReplicasCatchUpFromTheLogOfAnyLeader(t *testing.T) {
 }
 
 func TestAbsentReplicasCatchUpFromTheLogAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		a := startAbsence(t, seed)
 		a.RunFor(30*time.Second + time.Duration(a.GetRandom().Int64N(int64(time.Second))))
@@ -96,6 +99,7 @@ func TestAbsentReplicasCatchUpFromTheLogAfterAPowerLoss(t *testing.T) {
 }
 
 func TestRandomFaultsDuringACatchUpLoseNothing(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		a := startAbsence(t, seed)
 		f := &faultInjector{testCluster: a.testCluster, backups: make([][]*simdisk.Disk, len(a.machines))}
@@ -124,6 +128,7 @@ func (c *testCluster) setRoundTrip(distant *machine, roundTrip time.Duration) {
 }
 
 func TestLogIsReleasedOnceASnapshotIsCheaper(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.machines[4].killProcess()
 	var maxRetainedBytes uint64
@@ -141,6 +146,7 @@ func TestLogIsReleasedOnceASnapshotIsCheaper(t *testing.T) {
 }
 
 func TestLogStreamWidensItsWindowForADistantReplica(t *testing.T) {
+	t.Parallel()
 	a := startAbsence(t, 1)
 	distant := a.absent[0]
 	a.RunFor(30 * time.Second)
@@ -158,6 +164,7 @@ func TestLogStreamWidensItsWindowForADistantReplica(t *testing.T) {
 }
 
 func TestLogStreamRepairsTheLossOfItsLastAppends(t *testing.T) {
+	t.Parallel()
 	a := startAbsence(t, 1)
 	a.RunFor(30 * time.Second)
 	a.isLoadPaused = true
@@ -177,6 +184,7 @@ func TestLogStreamRepairsTheLossOfItsLastAppends(t *testing.T) {
 }
 
 func TestReplayingReplicaPacesItsLeaderAndDeclinesLeadership(t *testing.T) {
+	t.Parallel()
 	a := startAbsence(t, 1)
 	slow, other := a.absent[0], a.present[2]
 	a.RunFor(30 * time.Second)
@@ -206,6 +214,7 @@ func TestReplayingReplicaPacesItsLeaderAndDeclinesLeadership(t *testing.T) {
 }
 
 func TestReplayTakesLittleWhileItsNodeHasManyEntriesQueued(t *testing.T) {
+	t.Parallel()
 	a := startAbsence(t, 1)
 	a.RunFor(30 * time.Second)
 	slow := a.absent[0]
@@ -232,6 +241,7 @@ func TestReplayTakesLittleWhileItsNodeHasManyEntriesQueued(t *testing.T) {
 }
 
 func TestTransferOutlastsAnOutageAsLongAsItself(t *testing.T) {
+	t.Parallel()
 	c := startSlowTransfer(t)
 	c.RunFor(20 * time.Second)
 	require.False(t, c.receiver.getStatus().CaughtUp)

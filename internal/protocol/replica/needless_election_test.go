@@ -12,6 +12,7 @@ type testStarter struct{ isStarting bool }
 func (s *testStarter) IsStarting() bool { return s.isStarting }
 
 func TestStalledLeaderWithoutASpareVoterHandsOverOnlyOnceThereIsOne(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.isolateMachines(c.machines[3:]...)
 	c.RunFor(2 * time.Second)
@@ -28,6 +29,7 @@ func TestStalledLeaderWithoutASpareVoterHandsOverOnlyOnceThereIsOne(t *testing.T
 }
 
 func TestStartingGroupReplacesOnlyALeaderThatStaysSilentAndReturnsLater(t *testing.T) {
+	t.Parallel()
 	c, starter := startCluster(t, 5), &testStarter{isStarting: true}
 	for _, m := range c.machines {
 		m.replica.starter = starter

@@ -11,6 +11,7 @@ import (
 )
 
 func TestLeadershipCrossesALinkThatLosesOnlyEntriesInOneElection(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.RunFor(time.Second)
 	term := c.getLeader().getStatus().Term
@@ -35,6 +36,7 @@ func TestLeadershipCrossesALinkThatLosesOnlyEntriesInOneElection(t *testing.T) {
 }
 
 func TestStuckDisksOfAMajorityMoveNoLeader(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.RunFor(time.Second)
 	leader := c.getLeader()

@@ -92,6 +92,7 @@ func (f *speculatingFollower) requireExecuted(expectedIndex uint64, appended []*
 const halfLimitBytes = 64 << 20
 
 func TestEntriesBehindALargeUncommittedOneWaitForTheirCommit(t *testing.T) {
+	t.Parallel()
 	f := newSpeculatingFollower(t, 4, halfLimitBytes)
 	f.requireExecuted(f.entries[0].GetIndex(), f.entries[:2])
 	f.requireExecuted(0, f.entries[2:3])
@@ -102,6 +103,7 @@ func TestEntriesBehindALargeUncommittedOneWaitForTheirCommit(t *testing.T) {
 }
 
 func TestRoundTripOfFullEntriesIsExecutedOnAppend(t *testing.T) {
+	t.Parallel()
 	const uncommittedCount = 32
 	f := newSpeculatingFollower(t, 10*uncommittedCount, 512<<10)
 	for index, entry := range f.entries {
@@ -113,6 +115,7 @@ func TestRoundTripOfFullEntriesIsExecutedOnAppend(t *testing.T) {
 }
 
 func TestExecutionOnAppendResumesWhileDeferredEntriesAreUncommitted(t *testing.T) {
+	t.Parallel()
 	f := newSpeculatingFollower(t, 4, halfLimitBytes)
 	f.requireExecuted(f.entries[0].GetIndex(), f.entries[:3])
 	f.writer.byteCount = 1
@@ -123,6 +126,7 @@ func TestExecutionOnAppendResumesWhileDeferredEntriesAreUncommitted(t *testing.T
 }
 
 func TestRollBackDiscardsDeferredEntries(t *testing.T) {
+	t.Parallel()
 	f := newSpeculatingFollower(t, 3, halfLimitBytes)
 	f.requireExecuted(f.entries[0].GetIndex(), f.entries)
 	f.applyEntries(f.entries[:1], false)
