@@ -656,3 +656,48 @@ No run lost an acknowledged command, ran one twice, paid twice or gave a wrong r
 - **An earlier restore run, 9104, has no verdict.** It was stopped in its final reads. Its readers of the feed had no handling of `cursor_lost`, so in 9114 they began after the last restore.
 
 **Not checked.** Zones, moves of replicas, the TypeScript client, tenants, jobs, expiry, later payments, and commits after `0a1bca69`. Each run had only 35 to 60 s of random faults.
+
+## Independent check of replication, overload and catching up
+
+A model that wrote none of the product ran these at `3d0c8f10`. No run lost an acknowledged command, ran one twice, paid twice or gave a wrong read.
+Other cores ran CI, and during the first minutes the host took up to 30% of the processor time.
+
+### The checker near capacity
+
+Each run had four cores for five nodes, the stub and the checker. Its data was on tmpfs for lack of disk space, so an fsync cost nothing.
+Single trials of 20 s without faults served 7,500 operations a second at an offered 8,500, and 5,600 at 16,000. With `reference` and `archive-location`, which add load, one served 5,200 at 6,000.
+The runs at 4,200 are thus at 80% of the last figure. Together they have every fault of `all`; no single run had them all.
+
+| Seed | Rate | Faults | Acknowledged commands | Longest fault, with its recovery | Result |
+|---|---|---|---|---|---|
+| 12802 | 4,200/s | `kill-all-damaged`, two restart faults, `full-disk`, `rollback-lagging`, `effects-pause`, `gateway-down`, `archive-location`, `reference`, `restore` | 387,361 | `restart-processes`, 48 s | Passed |
+| 12804 | 4,200/s | Stuck disks and states, `rollback-state`, `restart-rejoin`, `gateway-forget`, `gateway-errors`, `archive-location`, `reference`, `restore-backlog` | 311,027 | `rollback-state`, 52 s | Passed |
+| 12806 | 4,200/s | `wipe`, `corrupt`, `rollback`, `snapshot`, `power-loss`, `kill-all`, the clocks, `restore-latest` | 213,818 | `corrupt`, 28 s | Passed |
+| 12808 | 4,200/s | Kills, pauses, cuts, `truncate`, `slow-disk`, `deploy`, `gateway-limit`, `gateway-drop` | 376,045 | A kill of two nodes, 19 s; of one, 10 to 12 s | Passed |
+| 12801 | 6,000/s | Those of 12806 and 12808, without bulk calls | 1,019,591 | `snapshot`, 163 s | **`minority` failed once**; the other 14 checks passed |
+| 12802 | 6,000/s | Those of 12802 and 12804 | | `full-disk`, 110 s | **No verdict.** Stopped after 5 of its 11 node faults, since it could not end in time |
+
+Wrong guess: 6,000 was meant as 80% of 7,500. But that trial had none of the load that the faults' settings add, so both runs at 6,000 were beyond capacity, with no idle time on their cores.
+In seed 12801, one of 23 writes to a minority got `outcome_unknown` after 2.03 s instead of within 2 s. The likely cause is the wait for a processor, which that limit excludes; it was neither traced nor repeated.
+At 4,200, the slowest of 65 such answers took 1.82 s.
+
+### The recorder
+
+Seed 12801, with 60 s of faults each. All ten runs passed at their first attempt.
+
+| Scenario | Faults | Acknowledged commands |
+|---|---|---|
+| Three zones, round trips up to 100 ms | 4 | 13,001 |
+| A log of 2 MiB, so that replicas replay retained files (166 reads of them, 2 snapshots) | 8 | 8,292 |
+| The Go client | 8 | 70,739 |
+| Shared IDs, without and with cold starts | 7 and 10 | 8,702 and 11,929 |
+| Overload: hot accounts, cold starts, and the end of the retention | 9 each | 26,364, 10,842 and 29,411 |
+| Three nodes: power loss, reboots, disks | 10 | 15,190 |
+| `submit --file`, the TypeScript client and the feed, with killed clients | 21 | 76,347 lines of files |
+
+The recorder has two more checks: only `overloaded` has `Quorate-Excess-Load`, and no ID gives `id_conflict` after it has [ended as `too_old`](bugs/fenced_id_reports_conflict.md). The second fails at `eea20bed`.
+
+Of the testers' 14 scripts for slow regions, catching up and overload, 13 passed. That of [the distant replica](bugs/distant_replica_never_catches_up.md) ended with a set-up error: it waits for a snapshot, and the replica now replays the log.
+A copy that waits until the replica is current passed after 19 s.
+
+**Not checked.** Separate machines, 64 partitions, the faults `region` and `region-link`, mixed builds, `max_concurrency`, and the clients' limit of 1 s on a wait for capacity.
