@@ -674,7 +674,7 @@ The runs at 4,200 are thus at 80% of the last figure. Together they have every f
 | 12804 | 4,200/s | Stuck disks and states, `rollback-state`, `restart-rejoin`, `gateway-forget`, `gateway-errors`, `archive-location`, `reference`, `restore-backlog` | 311,027 | `rollback-state`, 52 s | Passed |
 | 12806 | 4,200/s | `wipe`, `corrupt`, `rollback`, `snapshot`, `power-loss`, `kill-all`, the clocks, `restore-latest` | 213,818 | `corrupt`, 28 s | Passed |
 | 12808 | 4,200/s | Kills, pauses, cuts, `truncate`, `slow-disk`, `deploy`, `gateway-limit`, `gateway-drop` | 376,045 | A kill of two nodes, 19 s; of one, 10 to 12 s | Passed |
-| 12801 | 6,000/s | Those of 12806 and 12808, without bulk calls | 1,019,591 | `snapshot`, 163 s | **`minority` failed once**; the other 14 checks passed |
+| 12801 | 6,000/s | Those of 12806 and 12808, without bulk calls | 1,019,591 | `snapshot`, 163 s | **`minority` failed once**; the other 15 checks passed |
 | 12802 | 6,000/s | Those of 12802 and 12804 | | `full-disk`, 110 s | **No verdict.** Stopped after 5 of its 11 node faults, since it could not end in time |
 
 Wrong guess: 6,000 was meant as 80% of 7,500. But that trial had none of the load that the faults' settings add, so both runs at 6,000 were beyond capacity, with no idle time on their cores.
