@@ -51,7 +51,7 @@ The runs alternated on one cluster, each on new data directories and with its ow
 | Its p99 then within 2 of normal | 251 and 388 meanwhile: below that without a, and 2.9 times the 88 and 131 before the faults. Then 396 and 565, with gaps of 1,609 and 1,177 on partition 0. | 1 | **Missed** |
 | p99 in dedup collection at most 1.25 times that before | 121 and 236 in 80 s of it, against 88 and 131: 1.4 and 1.8 times. No interval of 5 s exceeded 446. | 1 | **Missed**, without a tail of seconds |
 | Leaders move only where that lowers the latency | 20 in the 138 s after the first minute, and 17 in the next 60 s. Six replicas moved in 270 s, each by a snapshot. | 1 | **Missed** |
-| One machine: a stalling follower at most 1.5 times the p99, and with a stalling leader 2 times | Not run with this build. [leader-latency](leader-latency.md) has a stalling leader alone. | 0 | Open |
+| One machine: a stalling follower at most 1.5 times the p99, and with a stalling leader 2 times | Single p99 undisturbed, with the follower and with both: 37, 42, 40; 38, 37, 48; 42, 55, 52. The release, alternately: 37, 70, 94; 36, 80, 118; 55, 74, 100. Periods were shortened to 20 s, of which the last 10 count; in a leader's first 5 s of stalls, the p99 is still 104 to 116. | 3 | Met |
 | A run with faults at 80% of capacity passes | Not run: the cluster's time had ended, and its capacity is not known. | 0 | Open |
 
 No leader gave up because its entries did not commit.
