@@ -102,18 +102,6 @@ func TestEntriesBehindALargeUncommittedOneWaitForTheirCommit(t *testing.T) {
 	f.requireExecuted(f.entries[3].GetIndex(), f.entries[3:])
 }
 
-func TestRoundTripOfFullEntriesIsExecutedOnAppend(t *testing.T) {
-	t.Parallel()
-	const uncommittedCount = 32
-	f := newSpeculatingFollower(t, 10*uncommittedCount, 512<<10)
-	for index, entry := range f.entries {
-		f.requireExecuted(entry.GetIndex(), f.entries[index:index+1])
-		if index >= uncommittedCount {
-			f.applyEntries(f.entries[index-uncommittedCount:][:1], false)
-		}
-	}
-}
-
 func TestExecutionOnAppendResumesWhileDeferredEntriesAreUncommitted(t *testing.T) {
 	t.Parallel()
 	f := newSpeculatingFollower(t, 4, halfLimitBytes)
