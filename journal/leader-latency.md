@@ -35,6 +35,7 @@ The voters that hold the entry are on the leader's side of the fault. Its heartb
 
 The control leader decides, because it can spread the leaders and keep its own balancing from returning them. The penalty is in the topology, so its successor does not return them either.
 The least delay of 3.5 s is compared with twice the mean of the others. One stall affects the reports for only 2 s, and equal noise never reaches that factor.
+Stalls of seconds that visit every host do, so [their history counts too](bugs/stalling_hosts_move_leaders.md).
 
 ## Placement by load
 
@@ -67,7 +68,9 @@ Cells are p50, single p99 and cross p99 in ms, 20 to 30 s into the stalls. The q
 | Build | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
 | `eea20bed` | 39, 99, 144 | 35, 98, 150 | 34, 101, 152 |
-| `e4c284d5` | 35, 59, 103 | 31, 52, 88 | 32, 58, 96 |
+| The new build† | 35, 59, 103 | 31, 52, 88 | 32, 58, 96 |
+
+† It was built before a rebase, and that commit was not kept. `729224dc` and `22bb9682` brought the penalty and the spare replicas to the main branch.
 
 The leaders moved within 5 to 10 s, with a gap of at most 164 ms. The node still stalls as a follower. The penalty and the spare replicas were not timed apart.
 

@@ -241,10 +241,19 @@ func (p *placer) orderSuccessors() {
 		slices.SortFunc(followers, func(a, b uint32) int {
 			return cmp.Or(cmp.Compare(p.getLeaderOrder(a), p.getLeaderOrder(b)), cmp.Compare(firstCounts[a], firstCounts[b]), cmp.Compare(a, b))
 		})
-		for index, id := range followers {
-			if index == 0 || p.getLeaderOrder(id) != p.getLeaderOrder(followers[index-1]) {
-				firstCounts[id]++
+		for index := range followers {
+			isSameRank := func(other int) bool {
+				return other >= 0 && other < len(followers) &&
+					differsOnlyInPenalty(FindNode(p.topology, followers[index]), FindNode(p.topology, followers[other]))
 			}
+			if isSameRank(index - 1) {
+				continue
+			}
+			if count := firstCounts[followers[index]]; isSameRank(index+1) && firstCounts[followers[index+1]] < count &&
+				count >= p.getLeaderLimit(p.getLeaderRank(followers[index])) {
+				followers[index], followers[index+1] = followers[index+1], followers[index]
+			}
+			firstCounts[followers[index]]++
 		}
 	}
 }

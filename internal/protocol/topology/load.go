@@ -75,7 +75,7 @@ func (p *planner) balanceLoad(moveLimit int) {
 	for _, node := range p.candidates {
 		if load := p.Loads.nodes[node.Id]; load != nil && load.reportCount >= p.Loads.settleCount {
 			l.estimates = append(l.estimates, estimateNode(node, load))
-			if load.overloadedCount >= p.Loads.settleCount {
+			if load.overloadedCount >= p.Loads.settleCount && !p.hasForeignDelay(node) {
 				sources = append(sources, l.estimates[len(l.estimates)-1])
 			}
 		}

@@ -94,6 +94,9 @@ func (p *placer) balanceLeaders(isEligible func(id uint32) bool, isPinned map[in
 	isUneven := func(partition int, from, to uint32) bool {
 		source, destination := FindNode(p.topology, from), FindNode(p.topology, to)
 		if getLeaderOrder(destination) != getLeaderOrder(source) {
+			if differsOnlyInPenalty(source, destination) && hasPenalty(source) && leaderCounts[to] >= p.getLeaderLimit(destination.LeaderRank) {
+				return false
+			}
 			// A penalty is a newer measurement than a mark of relief.
 			return getLeaderOrder(destination) < getLeaderOrder(source) && (!isRelieved(destination) || hasPenalty(source))
 		}

@@ -1,10 +1,10 @@
 package topology
 
 // A node is judged by the delay with which it answers its neighbors, whatever causes that: a host that stalls it, another program
-// or its own link. One that stays slower than the other nodes of its rank gets a LeaderPenalty. See journal/leader-latency.md.
+// or its own link. One that stays slower than the other nodes of its rank gets a LeaderPenalty, unless they have lately had such
+// stalls too. See journal/leader-latency.md.
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +19,9 @@ const (
 	delayWeight = 3
 	// delayRoundCount consecutive rounds must show a delay. They outlast the 2 s for which one stall affects the reports.
 	delayRoundCount = 14
+	// A node's stalls are remembered for about stallRoundCount rounds. Up to stallNoiseFactor times the cost of the median node's, they are noise.
+	stallRoundCount  = 2400
+	stallNoiseFactor = 4
 	// A node's report of its neighbors' delays counts for delayReportRounds.
 	delayReportRounds = 4
 	// A penalty ends after penaltyRoundCount rounds without a delay. That doubles with each further penalty, up to maxPenaltyShift times.
@@ -46,6 +49,9 @@ type delayReport struct {
 type nodeDelay struct {
 	// medians are those of the neighbors' reports in the last consecutive rounds, at most delayRoundCount.
 	medians []time.Duration
+	// Both are moving averages of what a command would have saved on the median node of its rank. stallCost spans
+	// stallRoundCount rounds, and counts only delays that have lasted. recentGain spans penaltyRoundCount rounds.
+	stallCost, recentGain time.Duration
 	// healthyRoundCount counts the rounds since the node was last slow.
 	healthyRoundCount int
 	// penaltyCount counts the node's recent penalties.
@@ -110,73 +116,90 @@ func estimateGain(fromDelay, toDelay time.Duration) time.Duration {
 	return delayWeight * (fromDelay - noiseFactor*toDelay - minDelay)
 }
 
+// nodeSamples holds the figures of the nodes with which one is compared.
+type nodeSamples struct{ delays, stallCosts []time.Duration }
+
 // updatePenalties sets each node's LeaderPenalty.
 func (p *planner) updatePenalties() {
 	if p.Delays == nil {
 		return
 	}
 	// A node is compared with the median of its rank or, if it is alone there, of all nodes.
-	rankSizes, rankDelays := map[uint32]int{}, map[uint32][]time.Duration{}
-	var allDelays []time.Duration
+	rankSizes, rankSamples, allSamples := map[uint32]int{}, map[uint32]*nodeSamples{}, &nodeSamples{}
 	for _, node := range p.candidates {
-		rankSizes[node.LeaderRank]++
+		if rankSizes[node.LeaderRank]++; rankSamples[node.LeaderRank] == nil {
+			rankSamples[node.LeaderRank] = &nodeSamples{}
+		}
 		if _, mean, isMeasured := p.Delays.getDelayRange(node.Id); isMeasured && p.Capacities[node.Id].BusyShare < saturatedShare {
-			rankDelays[node.LeaderRank], allDelays = append(rankDelays[node.LeaderRank], mean), append(allDelays, mean)
+			for _, samples := range []*nodeSamples{rankSamples[node.LeaderRank], allSamples} {
+				samples.delays, samples.stallCosts = append(samples.delays, mean), append(samples.stallCosts, p.Delays.nodes[node.Id].stallCost)
+			}
 		}
 	}
 	for _, node := range p.candidates {
 		if rankSizes[node.LeaderRank] > 1 {
-			p.updatePenalty(node, rankDelays[node.LeaderRank])
+			p.updatePenalty(node, rankSamples[node.LeaderRank])
 		} else {
-			p.updatePenalty(node, allDelays)
+			p.updatePenalty(node, allSamples)
 		}
 	}
-	p.limitPenalties(rankSizes)
 }
 
-func (p *planner) updatePenalty(node *wire.TopologyNode, comparedDelays []time.Duration) {
+func (p *planner) updatePenalty(node *wire.TopologyNode, compared *nodeSamples) {
 	least, mean, isMeasured := p.Delays.getDelayRange(node.Id)
 	if !isMeasured {
 		return
 	}
-	history, comparedDelay := p.Delays.nodes[node.Id], ComputeMedian(comparedDelays)
-	if len(comparedDelays) == 0 || p.Capacities[node.Id].ProcessShare >= ownLoadShare || estimateGain(mean, comparedDelay) <= 0 {
-		if history.healthyRoundCount++; history.healthyRoundCount > 2*penaltyRoundCount<<maxPenaltyShift {
-			history.penaltyCount = 0
-		}
-		if history.healthyRoundCount > penaltyRoundCount<<min(max(history.penaltyCount-1, 0), maxPenaltyShift) {
-			p.setPenalty(node, wire.LeaderPenalty_LEADER_PENALTY_NONE)
-		}
-		return
+	history, comparedDelay := p.Delays.nodes[node.Id], ComputeMedian(compared.delays)
+	var gain, meanGain time.Duration
+	if len(compared.delays) > 0 && p.Capacities[node.Id].ProcessShare < ownLoadShare {
+		gain, meanGain = max(estimateGain(least, comparedDelay), 0), max(estimateGain(mean, comparedDelay), 0)
 	}
-	gain := estimateGain(least, comparedDelay)
-	if gain > 0 && !hasPenalty(node) {
-		history.penaltyCount++
-		p.setPenalty(node, wire.LeaderPenalty_LEADER_PENALTY_WITHIN_RANK)
-	}
-	if hasPenalty(node) {
+	history.stallCost += (gain - history.stallCost) / stallRoundCount
+	history.recentGain += (meanGain - history.recentGain) / penaltyRoundCount
+	if history.healthyRoundCount++; meanGain > 0 && hasPenalty(node) {
 		history.healthyRoundCount = 0
 	}
-	if roundTrip, found := p.Distances.findRoundTripToOtherRank(p.topology, node); found && gain > roundTrip {
+	switch {
+	case history.healthyRoundCount > 2*penaltyRoundCount<<maxPenaltyShift:
+		history.penaltyCount = 0
+	case history.healthyRoundCount > penaltyRoundCount<<min(max(history.penaltyCount-1, 0), maxPenaltyShift):
+		p.setPenalty(node, wire.LeaderPenalty_LEADER_PENALTY_NONE)
+	}
+	if gain > 0 && !hasPenalty(node) && history.stallCost >= stallNoiseFactor*ComputeMedian(compared.stallCosts) {
+		history.penaltyCount, history.healthyRoundCount = history.penaltyCount+1, 0
+		p.setPenalty(node, wire.LeaderPenalty_LEADER_PENALTY_WITHIN_RANK)
+	}
+	// Leaders in another region pay the round trip for penaltyRoundCount rounds at least, so they go once staying has cost as much.
+	switch roundTrip, found := p.Distances.findRoundTripToOtherRank(p.topology, node); {
+	case !found || !hasPenalty(node):
+	case min(gain, history.recentGain) > roundTrip:
 		p.setPenalty(node, wire.LeaderPenalty_LEADER_PENALTY_ALL_RANKS)
+	case max(meanGain, history.recentGain) < roundTrip/2:
+		p.setPenalty(node, wire.LeaderPenalty_LEADER_PENALTY_WITHIN_RANK)
 	}
 }
 
-// limitPenalties ends the penalties of recovered nodes early, so that stalls which visit one node after another leave half of a rank to lead.
-func (p *planner) limitPenalties(rankSizes map[uint32]int) {
-	getHealthyRoundCount := func(node *wire.TopologyNode) int {
-		return cmp.Or(p.Delays.nodes[node.Id], &nodeDelay{}).healthyRoundCount
-	}
-	penalized := slices.DeleteFunc(slices.Clone(p.candidates), func(node *wire.TopologyNode) bool { return !hasPenalty(node) })
-	slices.SortStableFunc(penalized, func(a, b *wire.TopologyNode) int {
-		return cmp.Compare(getHealthyRoundCount(a), getHealthyRoundCount(b))
-	})
-	counts := map[uint32]int{}
-	for _, node := range penalized {
-		if counts[node.LeaderRank]++; counts[node.LeaderRank] > max(rankSizes[node.LeaderRank]/2, 1) && getHealthyRoundCount(node) > delayRoundCount {
-			p.setPenalty(node, wire.LeaderPenalty_LEADER_PENALTY_NONE)
+// hasForeignDelay reports whether node has lately been slower than its rank, although its own work does not explain that.
+// Only a penalty answers such a delay, since a move by load would outlast it.
+func (p *planner) hasForeignDelay(node *wire.TopologyNode) bool {
+	return hasPenalty(node) || p.Delays != nil && p.Delays.nodes[node.Id] != nil && p.Delays.nodes[node.Id].recentGain > minDelay &&
+		p.Capacities[node.Id].ProcessShare < ownLoadShare
+}
+
+// getLeaderLimit returns the number of partitions from which a node of rank takes no more from a slow node of
+// that rank: half more than an even share. In a rank of up to three nodes, a single slow one leaves the others that much.
+func (p *placer) getLeaderLimit(rank uint32) int {
+	nodeCount, partitionCount := 0, len(p.topology.Groups)-1
+	for _, node := range p.candidates {
+		if node.LeaderRank == rank {
+			nodeCount++
 		}
 	}
+	if nodeCount <= 3 {
+		return partitionCount
+	}
+	return (3*partitionCount + 2*nodeCount - 1) / (2 * nodeCount)
 }
 
 func (p *planner) setPenalty(node *wire.TopologyNode, penalty wire.LeaderPenalty) {
@@ -200,4 +223,9 @@ func getLeaderOrder(node *wire.TopologyNode) uint32 {
 		order++
 	}
 	return order
+}
+
+// differsOnlyInPenalty reports whether nothing but a penalty within their rank can order a and b.
+func differsOnlyInPenalty(a, b *wire.TopologyNode) bool {
+	return getLeaderOrder(a)/2 == getLeaderOrder(b)/2
 }
