@@ -1047,3 +1047,13 @@ The simulator still defers no entry. With an overlay that reported a quarter of 
 `TestRoundTripOfFullEntriesIsExecutedOnAppend` and `TestLeadershipCrossesALinkThatLosesOnlyEntriesInOneElection` had not finished after several minutes under the race detector, and now build only without it.
 Their bodies are unchanged, and each runs on one goroutine. No second model has read this change.
 The first takes 13 s even so: its stack shows a checkpoint that undoes all uncommitted entries, apparently after each entry. Whether a real partition with 16 MiB of uncommitted writes does the same was not measured.
+
+## Written dependents and declared updates
+
+No second model has read these changes.
+
+| Change | Reason |
+|---|---|
+| Four tests in `dependent_expiry_test.go`, and `TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished`, raise the floor above the dependent's write | The write alone now keeps the row, which would hide the owner check and the awaited payment. |
+| The tests in `result_update_test.go` run at protocol 4 | Only there does an update replace its callback. |
+| `TestBuildFindsADifferenceThatNeedsAComputedValue` is deleted, and the simulator has no step `core.run_declared_update` | The cluster no longer books such a difference, and no seed runs protocol 4. |

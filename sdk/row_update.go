@@ -6,7 +6,7 @@ import (
 	"github.com/nivara-health/quorate/sdk/internal/guest"
 )
 
-// RowUpdate states what a callback does in its ordinary case, so that the runtime can do it without running the module.
+// RowUpdate states what a callback does in its ordinary case, so that the runtime can read its rows ahead.
 //
 // A statement is a field, an operator and an operand, with spaces between them. A field is "TABLE.FIELD" for one of Rows,
 // or "payload.FIELD". It is a top-level integer or bool, named as in its tag. An operand is a field, an integer, true or false.
@@ -20,10 +20,10 @@ type RowUpdate struct {
 	Assignments []string
 }
 
-// UpdateWhenApplied lets update replace the run of a callback for an intent that the gateway has applied.
+// UpdateWhenApplied declares what a callback does for an intent that the gateway has applied.
 //
-// The callback still runs for a decline, if a row is missing, a condition is false or a value overflows its
-// field, and below protocol version 4. So it must itself do exactly what update does, wherever update applies.
+// The callback always runs, except under protocol version 4. There update replaces it, unless a row is missing, a
+// condition is false or a value overflows its field. So it must itself do exactly what update does, wherever update applies.
 // Package sdktest runs both for each result, and the build for generated ones. Either fails if they differ.
 func (h Handler) UpdateWhenApplied(update RowUpdate) Handler {
 	h.appliedUpdate = &update

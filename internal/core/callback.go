@@ -23,7 +23,6 @@ import (
 
 var (
 	stepRunCallback     = probe.NewStep("core.run_callback")
-	stepRunUpdate       = probe.NewStep("core.run_declared_update")
 	stepDeferCallback   = probe.NewStep("core.defer_callback")
 	stepDuplicateResult = probe.NewStep("core.discard_duplicate_effect_result")
 )
@@ -173,14 +172,13 @@ func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFail
 
 // runDeclaredUpdate reports whether target has an update that applies, and then sets the outcome of leaf.
 func (c *callbackRunner) runDeclaredUpdate(leaf *auditlog.LeafInput, target *callbackTarget) bool {
-	if target.update == nil {
+	if target.update == nil || version.CallbacksAlwaysRun.AppliesAt(c.metadata.Version) {
 		return false
 	}
 	outcome, writtenBytes := c.scratch.callback.update.runUpdate(c.store, target.update, leaf.Intent)
 	if outcome == nil {
 		return false
 	}
-	stepRunUpdate.Record()
 	if c.runner.HasCandidate() { // A replay compares the callbacks of the two versions, and commits neither run.
 		c.runner.RunHandler(c.prepareCall(target, leaf.Intent), nil, leaf.UnixNanos, c.entry.ComputeSeed(c.entry.SeedNumber))
 	}
@@ -223,7 +221,7 @@ type callbackTarget struct {
 	// handler is nil if the effect has no callback. The other fields are then unset.
 	handler *schema.Handler
 	version *modules.Version
-	// update is nil unless it may replace handler.
+	// update, if not nil, names the rows that handler reads. Under protocol 4, it may replace handler.
 	update *schema.AppliedUpdate
 	// fallbackErr says why version, which is not the active one, may not run.
 	fallbackErr error

@@ -323,6 +323,7 @@ func TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished(t *testing.T) {
 		c.deliverAll()
 		c.advanceTime(delay)
 		c.run(script+" delete:b/1:keep emit:b/1:appeal", "b/1")
+		c.advanceTime(2 * rowRetention) // Then only the payment keeps the row.
 		c.runPass(1)
 		c.deliverAll()
 		require.True(t, c.hasRow("b/1", "claim"), script)

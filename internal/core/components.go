@@ -41,7 +41,7 @@ func newMachine(config Config) *Machine {
 	m.lineage = lineage.New(base)
 	m.ledger = auditlog.NewLedger(base, &m.lineage)
 	m.modules = modules.NewTable(base, config.Loader)
-	m.calls = runner.CallResolver{Modules: &m.modules, Locator: &m.locator}
+	m.calls = runner.CallResolver{Modules: &m.modules, Locator: &m.locator, Metadata: m.metadata}
 	m.holds = holds.NewTable(base)
 	m.waiters = holds.NewWaiterTable(base, &m.holds)
 	m.runner.Init(base, runner.Config{

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
+
+// futureUnixSeconds stays above the floor of raiseFloorAboveWrites.
+const futureUnixSeconds = startUnixSeconds + 3600
 
 // The paying run does not access the owner, which is below the floor already.
 func TestDependentStaysWhileAPaymentFromBeforeItsOwnersDeletionIsUnfinished(t *testing.T) {
@@ -68,8 +72,9 @@ func formatDependentWrite(dependentID string) string {
 func TestCheckedDependentOfAReusedIDLastsAsLongAsItsNewOwner(t *testing.T) {
 	for dependentID, partition := range map[string]group.ID{"a/2": 0, "b/1": 1} {
 		c := newKeptDependentCluster(t, dependentID)
-		c.putRow("a/1", "claim", startUnixSeconds, "?"+dependentID)
+		c.putRow("a/1", "claim", futureUnixSeconds, "?"+dependentID)
 		c.run(formatDependentWrite(dependentID), dependentID)
+		c.raiseFloorAboveWrites()
 		c.runPass(partition)
 		c.deliverAll()
 		require.True(t, c.hasRow("a/1", "claim"))
@@ -85,10 +90,52 @@ func TestCheckedDependentOfAReusedIDLastsAsLongAsItsNewOwner(t *testing.T) {
 	}
 }
 
-func TestKnownBugCheckedDependentOfAnOwnerWithAnotherKeyIsDeleted(t *testing.T) {
-	c := newKeptDependentCluster(t, "b/1")
+// raiseFloorAboveWrites makes every earlier write older than the floors.
+func (c expiringCluster) raiseFloorAboveWrites() {
+	c.unixNanos += int64(time.Minute)
+	c.setRetention(time.Second, 0, 1)
+}
+
+func TestCheckedDependentOfAnOwnerWithAnotherKeyLastsAsLongAsThatOwner(t *testing.T) {
+	for dependentID, partition := range map[string]group.ID{"a/2": 0, "b/1": 1} {
+		c := newKeptDependentCluster(t, dependentID)
+		c.putRow("a/3", "claim", startUnixSeconds, "?"+dependentID)
+		c.run(formatDependentWrite(dependentID), dependentID)
+		c.runPass(partition)
+		c.deliverAll()
+		require.True(t, c.hasRow("a/3", "claim"))
+		require.True(t, c.hasRow(dependentID, "claim"), dependentID)
+
+		c.putRow("a/3", "claim", oldUnixSeconds, "?"+dependentID)
+		c.runPass(0)
+		c.deliverAll()
+		require.False(t, c.hasRow(dependentID, "claim"), dependentID)
+		c.requireNoMarks()
+		c.requireReplayMatches()
+	}
+}
+
+// The write is for the owner a/3, and overtakes the verdict about a/1.
+func TestVerdictSparesACheckedDependentThatWasWrittenDuringItsRound(t *testing.T) {
+	c := newExpiringCluster(t)
+	c.putRow("a/1", "claim", oldUnixSeconds, "?b/1")
 	c.putRow("a/3", "claim", startUnixSeconds, "?b/1")
 	c.run(formatDependentWrite("b/1"), "b/1")
+	c.setRetention(rowRetention, 0, 1)
+	c.runPass(0)
+	c.deliver(0, 1)
+	c.deliver(1, 0)
+	c.submit(c.newCommand(formatDependentWrite("b/1"), "b/1"))
+	c.deliverAll()
+	require.False(t, c.hasRow("a/1", "claim"))
+	require.True(t, c.hasRow("b/1", "claim"))
+}
+
+func TestKnownBugCheckedDependentPrecedesAnotherOwnerThatIsDatedAhead(t *testing.T) {
+	c := newKeptDependentCluster(t, "b/1")
+	c.putRow("a/3", "claim", futureUnixSeconds, "?b/1")
+	c.run(formatDependentWrite("b/1"), "b/1")
+	c.raiseFloorAboveWrites()
 	c.runPass(1)
 	c.deliverAll()
 	require.True(t, c.hasRow("a/3", "claim"))
@@ -104,6 +151,7 @@ func TestUpdatedDependentWithoutANewOwnerIsDeleted(t *testing.T) {
 	for dependentID, partition := range map[string]group.ID{"a/2": 0, "b/1": 1} {
 		c := newKeptDependentCluster(t, dependentID)
 		c.run(formatDependentWrite(dependentID), dependentID)
+		c.raiseFloorAboveWrites()
 		c.runPass(partition)
 		c.deliverAll()
 		require.False(t, c.hasRow(dependentID, "claim"), dependentID)
@@ -115,10 +163,12 @@ func TestUpdatedDependentWithoutANewOwnerIsDeleted(t *testing.T) {
 func TestAnswerAboutAnOwnerDoesNotDeleteADependentThatWasWrittenSince(t *testing.T) {
 	c := newKeptDependentCluster(t, "b/1")
 	c.run(formatDependentWrite("b/1"), "b/1")
+	c.raiseFloorAboveWrites()
 	c.runPass(1)
 	c.deliver(1, 0)
-	c.submit(c.newCommand(fmt.Sprintf("date:a/1:claim:%d", startUnixSeconds), "a/1"))
+	c.submit(c.newCommand(fmt.Sprintf("date:a/1:claim:%d", futureUnixSeconds), "a/1"))
 	c.submit(c.newCommand(formatDependentWrite("b/1"), "b/1"))
+	c.raiseFloorAboveWrites()
 	require.True(t, c.hasRow("b/1", "claim"))
 	c.deliverAll()
 	require.True(t, c.hasRow("a/1", "claim"))
@@ -129,6 +179,7 @@ func TestAnswerAboutAnOwnerDoesNotDeleteADependentThatWasWrittenSince(t *testing
 func TestLockedOwnerKeepsAWrittenDependent(t *testing.T) {
 	c := newKeptDependentCluster(t, "b/1")
 	c.run(formatDependentWrite("b/1"), "b/1")
+	c.raiseFloorAboveWrites()
 	c.runPass(1)
 	c.submit(c.newCommand(fmt.Sprintf("date:a/1:claim:%d put:b/2:a:1", startUnixSeconds), "a/1", "b/2"))
 	c.deliver(1, 0)

@@ -47,3 +47,29 @@ func TestUpdatesOfALostPaymentInheritItsCaller(t *testing.T) {
 	c.reopen(0)
 	require.Equal(t, wire.LostPaymentCaller, wire.Caller(c.getPayment().Intent.Caller))
 }
+
+// The timer is set below protocol 4, and sends to a handler that requires a role when it fires.
+func TestRequiredRoleAppliesToWorkWithoutACaller(t *testing.T) {
+	for protocolVersion, expected := range map[uint32]string{version.Fourth: "1", version.Fifth: "-"} {
+		c := newTestClusterAtVersion(t, version.Third, 0)
+		deployVersion := func(name string, requiredRoles ...string) {
+			c.deployArtifact(c.buildArtifact(name, func(manifest *wire.Manifest) {
+				coretest.AddTargets(manifest, "script")
+				manifest.Handlers[4].RequiredRoles = requiredRoles
+			}))
+		}
+		deployVersion("first")
+		c.run("timer:a/1:t:5000:add.a/1.fired,send.a/2+a/3.script.echo", "a/1")
+		c.protocolVersion = protocolVersion
+		deployVersion("guarded", "script:approver")
+		c.runSendsFor(6 * time.Second)
+		readRows := func() string { return c.runAs(operator, "get:a/1:fired", "a/1") }
+		require.Equal(t, expected, readRows())
+
+		// The timer is retried, so a version without the requirement runs it.
+		deployVersion("unguarded")
+		c.runSendsFor(time.Minute)
+		require.Equal(t, "1", readRows())
+		c.requireReplayMatches()
+	}
+}

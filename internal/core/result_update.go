@@ -1,7 +1,7 @@
 package core
 
-// From protocol 4, a module's declared update replaces the run of its callback wherever it applies. The callback does
-// the same, so no state depends on which one ran, and the callback keeps every case that the update declines.
+// Under protocol 4, a module's declared update replaces the run of its callback wherever it applies, and the callback keeps
+// every case that the update declines. Only that run could show that both do the same, so later protocols always make it.
 
 import (
 	"strings"

@@ -66,6 +66,7 @@ func TestDeclaredUpdateReplacesTheCallbackOnlyWhereItApplies(t *testing.T) {
 		"missing row":       {version.Fourth, "rows.count += 1", "", outcomeApplied, "- 1 -"},
 		"overflow":          {version.Fourth, "rows.count += 255", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
 		"staged by release": {version.Fourth, "rows.unknown += 1", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
+		"protocol 5":        {version.Fifth, "rows.count += 1", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
 		"protocol 3":        {version.Third, "rows.count += 1", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -82,7 +83,7 @@ func TestDeclaredUpdateReplacesTheCallbackOnlyWhereItApplies(t *testing.T) {
 }
 
 func TestDeclaredUpdateWaitsForTheLockAndReadsItsWrites(t *testing.T) {
-	c := newTestCluster(t, 0, 1)
+	c := newTestClusterAtVersion(t, version.Fourth, 0, 1)
 	c.deployUpdate(t, "rows.count += 1")
 	c.run("emit:a/1:claim put:a/1:total:"+totalOfOne, "a/1")
 	c.submit(c.newCommand("put:a/1:total:"+totalOfTwo, "a/1", "b/1"))
@@ -93,7 +94,7 @@ func TestDeclaredUpdateWaitsForTheLockAndReadsItsWrites(t *testing.T) {
 }
 
 func TestDeclaredUpdateIsThatOfTheVersionWhoseCallbackWouldRun(t *testing.T) {
-	c := newTestCluster(t, 0)
+	c := newTestClusterAtVersion(t, version.Fourth, 0)
 	c.run("emit:a/1:before put:a/1:total:"+totalOfOne, "a/1")
 	c.deployUpdate(t, "rows.count += 1")
 	c.run("emit:a/1:during", "a/1")
@@ -112,7 +113,7 @@ func TestCandidateIsComparedOnAResultThatAnUpdateCommits(t *testing.T) {
 	var roots []string
 	comparisonCount := 0
 	for _, hasCandidate := range []bool{false, true} {
-		c := newTestCluster(t, 0)
+		c := newTestClusterAtVersion(t, version.Fourth, 0)
 		c.deployUpdate(t, "rows.count += 1")
 		c.run("emit:a/1:claim put:a/1:total:"+totalOfOne, "a/1")
 		if hasCandidate {
@@ -144,7 +145,7 @@ func (readOnlyStore) Set(_, _ []byte) {}
 func (readOnlyStore) Delete([]byte)   {}
 
 func TestOrdinaryResultAllocatesNothing(t *testing.T) {
-	c := newTestCluster(t, 0)
+	c := newTestClusterAtVersion(t, version.Fourth, 0)
 	c.deployUpdate(t, "rows.count += 1")
 	for index := range wire.MaxBatchResultCount {
 		c.run(fmt.Sprintf("emit:a/1:%d put:a/1:total:%s", index, totalOfOne), "a/1")

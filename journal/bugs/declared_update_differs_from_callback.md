@@ -7,11 +7,22 @@
 **Cause.** Only a test of the author's compared them.
 
 **Fix.** The build runs the callback in the sandbox on 8,192 generated payloads and rows that meet the update's conditions, and fails with the first difference. The values include the literals of the module's source, so
-a branch on one amount or status is reached. Running both on the cluster would remove the update's whole gain, and a sample would report a difference only after others were booked.
+a branch on one amount or status is reached.
 
 A second model tester then found that it generated no row for a `Scan` or of a reference table: a callback that deducted such a fee passed, and the cluster booked 900 for 875. It now generates both.
 
 **Cost.** A callback that agrees only on the rows that its module really stores is refused too. The check is no proof: it can miss a branch that needs a computed value or several exact ones, and does not reach a version that is already deployed.
 
-**Test.** `TestBuildComparesACallbackWithItsDeclaredUpdate` in `internal/command/modulebuild`. `TestBuildFindsADifferenceThatNeedsAComputedValue` shows what is still open.
-No check before a run can close that for arbitrary code; only running the callback for every result could.
+**Fix of the kind.** That check missed a branch on a computed value, and no check before a run can close that for arbitrary code. From protocol 5 (`CallbacksAlwaysRun`), the callback runs for every result, and the update only
+names the rows that a batch prefetches. The build's check remains for clusters under protocol 4.
+
+| Check at run time | Why not |
+|---|---|
+| Compare on a sample, or on the first results of a version | The others are booked unchecked. |
+| Only the leader runs the callback | The followers have committed the update's rows by then, and outvote it. |
+| Run both, and fail the result if they differ | It costs more than the callback alone, whose rows are right by definition. |
+
+**Its cost.** One Wasm run for each result on each replica; batches, shared leaves and the prefetch remain. `BenchmarkApply/partitions=8` took 19.1, 23.1, 26.8 µs a claim before, and 29.7, 28.8, 32.4 after, alternating on a busy machine.
+Reads, writes and allocations are equal. The simulator runs no entry of protocol 4, so only the tests in `internal/core` and `TestMixedBuilds` still reach the update.
+
+**Tests.** Case `protocol 5` of `TestDeclaredUpdateReplacesTheCallbackOnlyWhereItApplies` in `internal/core` fails without the rule. `TestBuildComparesACallbackWithItsDeclaredUpdate` in `internal/command/modulebuild` has the build's check.

@@ -1,4 +1,4 @@
-# Work without a caller meets every requirement (fixed for lost payments)
+# Work without a caller meets every requirement
 
 `empty_caller_skips_requirements`. **Found by** a model reviewer, from reading the manual.
 
@@ -12,8 +12,9 @@
 
 **Cost.** A module whose lost-payment handler sends to a guarded handler now holds payments until it is changed.
 
-**Open** for work that was logged below protocol 4. Its caller was never stored, and no handler could require a role then. Treating it as a caller without roles is one more rule, which was not built:
-an administrator's recurring timer, or the callback of a payment that the bank has made, would fail from `finalize-upgrade` on. It needs an operator's command that gives such work a caller.
+**Work from below protocol 4.** Its caller was never stored. From protocol 5 (`EmptyCallersHaveNoRole`) it has no role, in calls, sends and jobs. A command that gives such work a caller was thought necessary.
+It is not: the work of a token that lacks a newly required role fails in the same way, and is retried until a deployment admits it or an operator discards it. A job's completion still falls back on the version that accepted its start.
 
-**Tests.** `TestRequiredRoleAppliesToTheSendsOfALostPaymentHandler` in `internal/core` shows both protocols, and `TestLostPaymentHandlerCannotSendToAHandlerThatRequiresARole` in `sdk/sdktest` the harness.
-`TestRequiredRoleAppliesToWorkWithoutACaller` in `internal/library/schema` is the expected failure.
+**Its cost.** Such a recurring timer that reaches a guarded handler fails from `finalize-upgrade` on. The changelog has the step.
+
+**Tests.** `TestRequiredRoleAppliesToTheSendsOfALostPaymentHandler` and `TestRequiredRoleAppliesToWorkWithoutACaller` in `internal/core` show both protocols, and `TestLostPaymentHandlerCannotSendToAHandlerThatRequiresARole` in `sdk/sdktest` the harness.

@@ -27,8 +27,8 @@ type expiryState struct {
 type ownedDependent struct {
 	sdk.DependentRow
 	owner rowAddress
-	// value is that of the dependent at that time.
-	value string
+	// writtenUnixSeconds is the time of the dependent's last write since then, or 0.
+	writtenUnixSeconds int64
 }
 
 // RaiseExpiryFloor sets the result of Context.GetExpiryFloor, unless that would lower it. It deletes nothing.
@@ -56,7 +56,8 @@ func (h *Harness) ExpireRows() (deletedCount int) {
 			if decision := h.offerRow(address); !decision.Keep {
 				delete(h.rows, address)
 				for _, dependent := range decision.Dependents {
-					dependents = append(dependents, ownedDependent{dependent, address, h.rows[rowAddress{dependent.Entity, dependent.Table, dependent.Key}]})
+					dependents = slices.DeleteFunc(dependents, func(kept ownedDependent) bool { return kept.DependentRow == dependent })
+					dependents = append(dependents, ownedDependent{DependentRow: dependent, owner: address})
 				}
 			}
 		}
@@ -71,11 +72,25 @@ func (h *Harness) isExpiredKey(entityType, businessKey string) bool {
 	return isDated && h.expiry.floorUnixSeconds != 0 && endUnixSeconds < h.expiry.floorUnixSeconds && slices.Contains(h.program.ExpiringKeyTypes, entityType)
 }
 
+// recordWrite precedes each write of a row. A deletion ends its mark.
+func (s *expiryState) recordWrite(address rowAddress, isDeletion bool, now time.Time) {
+	index := slices.IndexFunc(s.keptDependents, func(kept ownedDependent) bool { return address == rowAddress{kept.Entity, kept.Table, kept.Key} })
+	if index >= 0 && isDeletion {
+		s.keptDependents = slices.Delete(s.keptDependents, index, index+1)
+	} else if index >= 0 {
+		s.keptDependents[index].writtenUnixSeconds = now.Unix()
+	}
+}
+
 func (h *Harness) tryDeleteDependent(dependent ownedDependent) bool {
 	address := rowAddress{dependent.Entity, dependent.Table, dependent.Key}
 	if _, found := h.rows[address]; found && dependent.NeedsCheck {
+		_, hasNewOwner := h.rows[dependent.owner]
+		if written := dependent.writtenUnixSeconds; written >= h.expiry.floorUnixSeconds || written != 0 && hasNewOwner {
+			return false
+		}
 		decision := h.offerRow(address)
-		if _, hasNewOwner := h.rows[dependent.owner]; decision.Keep || hasNewOwner && h.rows[address] != dependent.value {
+		if decision.Keep {
 			return false
 		}
 		if len(decision.Dependents) > 0 {

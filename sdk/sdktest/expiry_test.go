@@ -63,20 +63,23 @@ func TestHarnessKeepsAWrittenDependentOfANewOwner(t *testing.T) {
 	harness := sdktest.New(t, &sdk.Module{Name: "visits", EntityTypes: []*sdk.EntityType{site}, Handlers: []sdk.Handler{
 		visits.ExpiryHandler("expire", "unix_seconds", expireVisit), copies.ExpiryHandler("expire_copy", "", expireCopy),
 	}})
-	putVisit := func(unixSeconds int64, note string) {
+	putVisit := func(siteID string, unixSeconds int64, note string) {
 		require.NoError(t, harness.Run(func(ctx *sdk.Context) error {
-			visits.Put(ctx, "first", "id", visit{UnixSeconds: unixSeconds})
+			visits.Put(ctx, siteID, "id", visit{UnixSeconds: unixSeconds})
 			copies.Put(ctx, "other", "id", visit{Note: note})
 			return nil
 		}))
 	}
-	putVisit(100, "keep")
-	harness.RaiseExpiryFloor(time.Unix(150, 0))
-	require.Equal(t, 1, harness.ExpireRows())
-	putVisit(200, "")
-	require.Zero(t, harness.ExpireRows())
-	harness.RaiseExpiryFloor(time.Unix(250, 0))
-	require.Equal(t, 2, harness.ExpireRows())
+	for index, newOwnerID := range []string{"first", "second"} {
+		start := int64(1000 * index)
+		putVisit("first", start+100, "keep")
+		harness.RaiseExpiryFloor(time.Unix(start+150, 0))
+		require.Equal(t, 1, harness.ExpireRows())
+		putVisit(newOwnerID, start+200, "")
+		require.Zero(t, harness.ExpireRows())
+		harness.RaiseExpiryFloor(time.Unix(start+250, 0))
+		require.Equal(t, 2, harness.ExpireRows())
+	}
 }
 
 func TestHarnessRefusesAKeyWhoseDateIsBelowTheFloor(t *testing.T) {

@@ -1,13 +1,10 @@
 package modulebuild
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // updatingSource is a module without tests. Its callback ends with the statements of the format argument.
@@ -81,17 +78,4 @@ func TestBuildComparesACallbackWithItsDeclaredUpdate(t *testing.T) {
 			require.ErrorContains(t, err, test.expectedDifference)
 		})
 	}
-}
-
-func TestBuildFindsADifferenceThatNeedsAComputedValue(t *testing.T) {
-	t.Parallel()
-	statements := `if result.Payload.AmountCents == 1009*1013 && invoice.Status == "void" { invoice.PaidCents = 0 }`
-	_, _, err := BuildAndReplayTests(t.Context(), writeExternalModule(t, fmt.Sprintf(updatingSource, statements)))
-	knownbug.ExpectFailure(t, "declared_update_differs_from_callback", func() error {
-		if err == nil {
-			return errors.New("the build accepts a callback that differs from its update")
-		}
-		require.ErrorContains(t, err, "differs from its UpdateWhenApplied")
-		return nil
-	})
 }

@@ -3647,10 +3647,12 @@ type DependentMark struct {
 	// Only stored: the rounds whose verdict has not arrived.
 	RoundCount uint32 `protobuf:"varint,5,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
 	// Of a checked dependent: the row key of the last owner that was deleted, and the writes of the row since it was marked.
-	OwnerKey      []byte `protobuf:"bytes,6,opt,name=owner_key,json=ownerKey,proto3" json:"owner_key,omitempty"`
-	WriteCount    uint64 `protobuf:"varint,7,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnerKey   []byte `protobuf:"bytes,6,opt,name=owner_key,json=ownerKey,proto3" json:"owner_key,omitempty"`
+	WriteCount uint64 `protobuf:"varint,7,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// Only stored: the time of the last write, or 0 if there was none, or if an owner has been deleted that named the row after it.
+	WrittenUnixSeconds int64 `protobuf:"zigzag64,8,opt,name=written_unix_seconds,json=writtenUnixSeconds,proto3" json:"written_unix_seconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DependentMark) Reset() {
@@ -3728,6 +3730,13 @@ func (x *DependentMark) GetOwnerKey() []byte {
 func (x *DependentMark) GetWriteCount() uint64 {
 	if x != nil {
 		return x.WriteCount
+	}
+	return 0
+}
+
+func (x *DependentMark) GetWrittenUnixSeconds() int64 {
+	if x != nil {
+		return x.WrittenUnixSeconds
 	}
 	return 0
 }
@@ -6122,7 +6131,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12%\n" +
-	"\x0eexpiring_names\x18\x03 \x03(\tR\rexpiringNames\"\xec\x01\n" +
+	"\x0eexpiring_names\x18\x03 \x03(\tR\rexpiringNames\"\x9e\x02\n" +
 	"\rDependentMark\x12*\n" +
 	"\x03row\x18\x01 \x01(\v2\x18.quorate.v1.DependentRowR\x03row\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12!\n" +
@@ -6132,7 +6141,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"roundCount\x12\x1b\n" +
 	"\towner_key\x18\x06 \x01(\fR\bownerKey\x12\x1f\n" +
 	"\vwrite_count\x18\a \x01(\x04R\n" +
-	"writeCount\"h\n" +
+	"writeCount\x120\n" +
+	"\x14written_unix_seconds\x18\b \x01(\x12R\x12writtenUnixSeconds\"h\n" +
 	"\rExpiringOwner\x12\x17\n" +
 	"\arow_key\x18\x01 \x01(\fR\x06rowKey\x12>\n" +
 	"\n" +

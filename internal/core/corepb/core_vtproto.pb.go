@@ -1445,6 +1445,7 @@ func (m *DependentMark) CloneVT() *DependentMark {
 	r.IsDue = m.IsDue
 	r.RoundCount = m.RoundCount
 	r.WriteCount = m.WriteCount
+	r.WrittenUnixSeconds = m.WrittenUnixSeconds
 	if rhs := m.Row; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.DependentRow }); ok {
 			r.Row = vtpb.CloneVT()
@@ -5718,6 +5719,11 @@ func (m *DependentMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WrittenUnixSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.WrittenUnixSeconds)<<1)^uint64((m.WrittenUnixSeconds>>63))))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.WriteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteCount))
 		i--
@@ -9353,6 +9359,9 @@ func (m *DependentMark) SizeVT() (n int) {
 	}
 	if m.WriteCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteCount))
+	}
+	if m.WrittenUnixSeconds != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.WrittenUnixSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18975,6 +18984,27 @@ func (m *DependentMark) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenUnixSeconds", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.WrittenUnixSeconds = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32556,6 +32586,27 @@ func (m *DependentMark) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenUnixSeconds", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.WrittenUnixSeconds = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -192,7 +192,7 @@ func (d *deletion) tryDeleteDependent(mark *corepb.DependentMark) bool {
 		return true
 	}
 	if !d.canExpireTable(row) || d.isBudgetSpent() || d.isInUse(row.Entity, mark.UnixSeconds) ||
-		row.NeedsCheck && !d.hasFuel() {
+		d.isWrittenAboveFloor(mark) || row.NeedsCheck && !d.hasFuel() {
 		return false
 	}
 	if row.NeedsCheck && !d.checkDependent(key, stored) {

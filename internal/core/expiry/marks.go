@@ -49,7 +49,7 @@ func (s *Sweeper) InvalidateMark(write *corepb.Row) {
 			s.removeMark(expiry, write.Key)
 		default:
 			s.renewMark(mark)
-			mark.WriteCount++
+			mark.WriteCount, mark.WrittenUnixSeconds = mark.WriteCount+1, mark.UnixSeconds
 			// The value of write may be in the buffer of WriteRecord.
 			s.base.Store.Set(makeDependentKey(expiry, markKind, write.Key), wire.Marshal(mark))
 		}
@@ -70,8 +70,8 @@ func (d *deletion) setMarkDue(mark *corepb.DependentMark, ownerKey []byte) {
 	mark.IsDue, mark.UnixSeconds = true, max(mark.UnixSeconds, d.expiry.Status.FloorUnixNanos/state.NanosPerSecond)
 }
 
-// markRow adds named to the mark of its row, which must exist, and returns the serial.
-func (d *deletion) markRow(named *corepb.DependentMark) uint64 {
+// markRow adds named to the mark of its row, which must exist, and returns that mark.
+func (d *deletion) markRow(named *corepb.DependentMark) *corepb.DependentMark {
 	mark := d.readMark(d.expiry, makeRowKey(named.Row))
 	if mark == nil {
 		d.expiry.MarkCount, d.expiry.LastMarkSerial = d.expiry.MarkCount+1, d.expiry.LastMarkSerial+1
@@ -81,10 +81,10 @@ func (d *deletion) markRow(named *corepb.DependentMark) uint64 {
 	if mark.IsDue = mark.IsDue || named.IsDue; !named.IsDue {
 		mark.RoundCount++
 	} else if len(named.OwnerKey) > 0 {
-		mark.OwnerKey = named.OwnerKey
+		mark.OwnerKey, mark.WrittenUnixSeconds = named.OwnerKey, 0
 	}
 	d.storeMark(mark)
-	return mark.Serial
+	return mark
 }
 
 func (d *deletion) storeMark(mark *corepb.DependentMark) {

@@ -1,8 +1,11 @@
 package expiry
 
-// A write of a checked dependent may be an update, or a new row whose owner has reused the deleted one's key. So a written
-// dependent is deleted only if that key has no row, and its entity no lock, at some time after the last write. A transaction
-// that writes both rows locks the owner's entity, or has written its row, before it writes the dependent.
+// A write of a checked dependent may be an update, or a new row of another owner. So it lasts as long as a row with the time
+// of that write, unless an owner that names it after the write is deleted first.
+//
+// The new owner may have reused the deleted one's key, and outlast that time. So a written dependent is deleted only if that
+// key has no row, and its entity no lock, at some time after the last write. A transaction that writes both rows locks the
+// owner's entity, or has written its row, before it writes the dependent.
 
 import (
 	"maps"
@@ -12,6 +15,10 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
+
+func (d *deletion) isWrittenAboveFloor(mark *corepb.DependentMark) bool {
+	return mark.WrittenUnixSeconds >= d.expiry.Status.FloorUnixNanos/state.NanosPerSecond
+}
 
 // isOwnerAbsent takes a mark whose owner is local.
 func (d *deletion) isOwnerAbsent(mark *corepb.DependentMark) bool {

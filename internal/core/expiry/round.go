@@ -84,7 +84,8 @@ func (d *deletion) markDependents(round *corepb.ExpiryRound) {
 	for _, owner := range round.Owners {
 		for _, mark := range owner.Dependents {
 			if round.RetryCount == 0 && d.base.Locator.IsLocal(mark.Row.Entity) && d.base.Store.Get(makeRowKey(mark.Row)) != nil {
-				mark.Serial = d.markRow(mark.CloneVT())
+				stored := d.markRow(mark.CloneVT())
+				mark.Serial, mark.WriteCount = stored.Serial, stored.WriteCount
 			}
 		}
 	}
@@ -150,7 +151,9 @@ func (d *deletion) applyVerdict(verdict *corepb.ExpiryVerdict) {
 			continue
 		}
 		if named.IsDue {
-			d.setMarkDue(mark, named.OwnerKey)
+			if d.setMarkDue(mark, named.OwnerKey); mark.WriteCount == named.WriteCount {
+				mark.WrittenUnixSeconds = 0
+			}
 		}
 		switch mark.RoundCount--; {
 		case named.IsDue && d.tryDeleteDependent(mark): // The deletion has removed the mark.

@@ -48,7 +48,7 @@ func (o *Owner) findWaitingReason(record *corepb.JobRecord, isHoldingPayments bo
 	if !isRunning(record) && status.NextDueUnixNanos == 0 {
 		return ""
 	}
-	job, err := findRunnableJob(o.Modules.GetActiveVersion(key.Module), record.Specification)
+	job, err := findRunnableJob(o.Modules.GetActiveVersion(key.Module), record.Specification, o.base.Metadata.Version)
 	if err == nil {
 		err = o.checkSource(job, record.Specification)
 	}

@@ -84,10 +84,10 @@ func (o *Owner) endRun(record *corepb.JobRecord) {
 func (o *Owner) queueCompletion(record *corepb.JobRecord) {
 	key, run, specification := placement.ParseJobKey(record.Status.Key), record.Status.Run, record.Specification
 	selected := o.Modules.GetActiveVersion(key.Module)
-	job, err := findRunnableJob(selected, specification)
+	job, err := findRunnableJob(selected, specification, o.base.Metadata.Version)
 	if err != nil || job.CompletionHandler == "" && version.CompletionFallback.AppliesAt(o.base.Metadata.Version) {
 		selected = o.Modules.GetVersion(specification.CodeHash)
-		job, err = findRunnableJob(selected, specification)
+		job, err = findRunnableJob(selected, specification, 0) // That version has accepted the caller, so no later rule applies.
 	}
 	if err != nil || job.CompletionHandler == "" {
 		return

@@ -39,10 +39,11 @@ type Run struct {
 	isChanged bool
 	// batch is nil, or has the remaining rows of the stored JobBatch.
 	batch *candidateBatch
-	// job and jobErr cache findRunnableJob for version.
-	version *modules.Version
-	job     *schema.Job
-	jobErr  error
+	// job and jobErr cache findRunnableJob for version and protocolVersion.
+	version         *modules.Version
+	protocolVersion uint32
+	job             *schema.Job
+	jobErr          error
 	// indexKeys is the memory of one row's keys.
 	indexKeys rowindex.Keys
 }
@@ -125,7 +126,7 @@ func (r *Run) coversEntity(entity string) bool {
 
 // findRunnableJob returns the job of active, which may be nil, if it can continue what specification describes. Unlike a send,
 // a run has no fallback: a rollback must stop the code that it removes, which could otherwise run for good.
-func findRunnableJob(active *modules.Version, specification *corepb.JobSpecification) (*schema.Job, error) {
+func findRunnableJob(active *modules.Version, specification *corepb.JobSpecification, protocolVersion uint32) (*schema.Job, error) {
 	started := specification.Declaration
 	if active == nil || active.FindJob(started.GetName()) == nil {
 		return nil, errors.New("the active version lacks the job")
@@ -137,7 +138,7 @@ func findRunnableJob(active *modules.Version, specification *corepb.JobSpecifica
 	if err := job.ValidateRequest(specification.Options.GetRequest()); err != nil {
 		return nil, fmt.Errorf("the active version cannot take the job's request: %w", err)
 	}
-	return job, job.AuthorizeCaller(specification.Caller)
+	return job, job.AuthorizeCaller(specification.Caller, protocolVersion)
 }
 
 // IsCancelled reports whether the pending visits of r are to be dropped.
@@ -145,9 +146,9 @@ func (r *Run) IsCancelled() bool { return r.progress.Directive.IsCancelled }
 
 // CanVisit reports whether r is neither paused nor cancelled, and the active version can run it.
 func (r *Run) CanVisit() bool {
-	if active := r.Modules.GetActiveVersion(r.key.Module); active != r.version || active == nil {
-		r.version = active
-		r.job, r.jobErr = findRunnableJob(active, r.start.Specification)
+	if active := r.Modules.GetActiveVersion(r.key.Module); active != r.version || active == nil || r.protocolVersion != r.base.Metadata.Version {
+		r.version, r.protocolVersion = active, r.base.Metadata.Version
+		r.job, r.jobErr = findRunnableJob(active, r.start.Specification, r.protocolVersion)
 	}
 	return r.jobErr == nil && !r.progress.Directive.IsPaused && !r.IsCancelled()
 }

@@ -100,8 +100,9 @@ func (c *Call) resolveEntities(resolver *schema.Resolver, linked *modules.Linkag
 
 // CallResolver validates requests against the module versions of this partition.
 type CallResolver struct {
-	Modules *modules.Table
-	Locator *state.Locator
+	Modules  *modules.Table
+	Locator  *state.Locator
+	Metadata *corepb.Metadata
 }
 
 // ResolveAttempt overwrites c with the call of attempt, under the versions with which that began.
@@ -220,7 +221,7 @@ func (t CallResolver) resolveSentHandler(send *corepb.Send, receiver *modules.Ve
 	command, linked := send.Command, t.Modules.LinkActiveVersions(receiver)
 	declared, err := new(schema.Resolver).ResolveWithCalls(handler, command.Payload, linked.GetCallees())
 	if err == nil {
-		err = handler.AuthorizeInherited(send.Caller, command.Payload)
+		err = handler.AuthorizeInherited(send.Caller, command.Payload, t.Metadata.Version)
 	}
 	return Call{
 		Command: command, Version: receiver, Linkage: linked, Handler: handler, Declared: declared, Caller: send.Caller,

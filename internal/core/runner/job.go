@@ -20,7 +20,8 @@ func (w *Workspace) buildJobControl(job *schema.Job, request []byte) (*corepb.Jo
 		return nil, NewRuleError("job %s needs protocol version %d", job.Name, version.Fourth)
 	}
 	err := options.UnmarshalVT(request)
-	err = cmp.Or(err, job.AuthorizeCaller(caller), jobrules.ValidateID(options.JobId), job.ValidateRequest(options.Request), jobrules.Start{
+	callerErr := job.AuthorizeCaller(caller, w.runner.metadata.Version)
+	err = cmp.Or(err, callerErr, jobrules.ValidateID(options.JobId), job.ValidateRequest(options.Request), jobrules.Start{
 		RequestBytes: len(options.Request), BoundBytes: max(len(options.StartKey), len(options.EndKey)), RowsPerSecond: options.RowsPerSecond,
 		StartUnixSeconds: options.StartUnixSeconds, IntervalNanos: options.IntervalNanos, HasEntityID: options.EntityId != "", HasIndex: job.Index != "",
 	}.Validate(w.invocation.UnixNanos))

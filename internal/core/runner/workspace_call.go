@@ -103,7 +103,7 @@ func (w *Workspace) Call(importName, request []byte, fuelLimit uint64) (executio
 		}
 		w.calls.calleeCodeHashes = append(w.calls.calleeCodeHashes, version.CodeHash[:]...)
 	}
-	if err := callee.Handler.AuthorizeInherited(w.call.Caller, request); err != nil {
+	if err := callee.Handler.AuthorizeInherited(w.call.Caller, request, w.runner.metadata.Version); err != nil {
 		return execution.Outcome{Rejection: &wire.Rejection{Code: execution.RejectionForbidden, Message: err.Error()}}, nil //nolint:nilerr // The calling handler continues.
 	}
 	stepCallModule.Record()

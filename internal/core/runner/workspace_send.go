@@ -114,7 +114,7 @@ func (w *Workspace) buildSend(targetName, request []byte, delayNanos int64) (*co
 	// A request that can never run is refused now, while the sender's writes can still be discarded.
 	if handler, err := FindReceivingHandler(send.Command, receiver); err == nil {
 		if _, err = handler.Resolve(request); err == nil {
-			err = handler.AuthorizeInherited(w.call.Caller, request)
+			err = handler.AuthorizeInherited(w.call.Caller, request, w.runner.metadata.Version)
 		}
 		if err != nil {
 			return nil, NewRuleError("request for %s: %v", targetName, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/protofield"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // compileRequirements leaves a handler with an invalid tenant field closed to every tenant.
@@ -67,12 +68,16 @@ func (h *Handler) AuthorizeClient(caller wire.Caller, payload []byte) error {
 }
 
 // AuthorizeInherited is AuthorizeClient for a call or a send. The module's code has chosen the handler,
-// so only what that declares applies, and nothing applies to work without a caller.
-func (h *Handler) AuthorizeInherited(caller wire.Caller, payload []byte) error {
-	if len(caller) == 0 {
+// so only what that declares applies. An empty caller has no role, and below protocol 5 needs none.
+func (h *Handler) AuthorizeInherited(caller wire.Caller, payload []byte, protocolVersion uint32) error {
+	if isExemptCaller(caller, protocolVersion) {
 		return nil
 	}
 	return h.checkRequirements(caller, payload)
+}
+
+func isExemptCaller(caller wire.Caller, protocolVersion uint32) bool {
+	return len(caller) == 0 && !version.EmptyCallersHaveNoRole.AppliesAt(protocolVersion)
 }
 
 // ForeignTenantMessage is part of the one refusal as forbidden that depends on the request. The command line looks for it, so it must not change.

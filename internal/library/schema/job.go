@@ -90,12 +90,12 @@ func (m *Module) findControlledJob(target *wire.Target) *Job {
 }
 
 // AuthorizeCaller returns an error unless caller, which may be empty, can have a run of j.
-func (j *Job) AuthorizeCaller(caller wire.Caller) error {
-	switch {
-	case len(caller) == 0:
-		return nil
-	case caller.HasTenant() && j.Visit.TenantField == "":
+func (j *Job) AuthorizeCaller(caller wire.Caller, protocolVersion uint32) error {
+	if caller.HasTenant() && j.Visit.TenantField == "" {
 		return fmt.Errorf("job %s declares no tenant, so a caller with a tenant cannot use it", j.Name)
+	}
+	if isExemptCaller(caller, protocolVersion) {
+		return nil
 	}
 	return j.Visit.checkRoles(caller)
 }

@@ -7,3 +7,6 @@ const (
 	// IndexWriteBudgets limits the index entries that one run removes, and charges all changed ones to the entry's budget.
 	IndexWriteBudgets Rule = Fifth
 )
+
+// CallbacksAlwaysRun ends DeclaredUpdates: an update only names the rows to prefetch, so it cannot differ from its callback.
+const CallbacksAlwaysRun Rule = Fifth

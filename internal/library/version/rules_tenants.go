@@ -14,6 +14,8 @@ const (
 	CallerRunDebts Rule = Fifth
 	// LostPaymentsHaveACaller runs a lost-payment handler as a caller without roles, so each RequireRole applies to the work that it causes.
 	LostPaymentsHaveACaller Rule = Fifth
+	// EmptyCallersHaveNoRole applies each RequireRole to the calls and sends of work that an earlier protocol has logged without a caller.
+	EmptyCallersHaveNoRole Rule = Fifth
 	// OmittedGatewayTargets logs the path and query of a gateway's URL only under the archive's key.
 	OmittedGatewayTargets Rule = Fifth
 )
