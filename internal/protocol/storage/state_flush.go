@@ -117,13 +117,15 @@ func (s *State) releaseMemory() {
 func (s *State) isCheckpointDue() bool {
 	const reportsPerCheckpoint = 256
 	limits, size := &s.store.limits, s.countDirtyBytes()
-	if size >= limits.DirtyBytes || s.rows.CountDirtyRanges() >= maxDirtyRanges {
+	// A checkpoint undoes and redoes the uncommitted entries, so it waits until it writes at least half as much.
+	isAmortized := 2*size >= s.overlay.CountEntryBytes()
+	if size >= limits.DirtyBytes && isAmortized || s.rows.CountDirtyRanges() >= maxDirtyRanges {
 		return true
 	}
 	if size-s.reportedDirtyBytes <= limits.DirtyBytes/reportsPerCheckpoint {
 		return false
 	}
-	return s.reportDirtyBytes() >= limits.NodeDirtyBytes && size >= limits.NodeDirtyBytes/len(s.store.listGroups())
+	return s.reportDirtyBytes() >= limits.NodeDirtyBytes && size >= limits.NodeDirtyBytes/len(s.store.listGroups()) && isAmortized
 }
 
 // countDirtyBytes returns the size of the committed writes that no checkpoint has.

@@ -66,3 +66,23 @@ func TestSnapshotWritesNothingOnTheApplyLoopAndReplacesThePeriodicCheckpoint(t *
 		require.Equal(t, expectedIndex, state.frozenMarker.applied.Index)
 	}
 }
+
+func TestCheckpointsRedoUncommittedEntriesInProportionToTheCommittedOnes(t *testing.T) {
+	const uncommittedCount, committedCount = 32, 128
+	f, _, state := openSimulatedGroup(t)
+	overlay, redoneCount := state.GetOverlay(), 0
+	for index := range uint64(uncommittedCount + committedCount) {
+		overlay.BeginEntry()
+		overlay.Set([]byte{'r', byte(index)}, make([]byte, f.store.limits.DirtyBytes))
+		if overlay.EndExecution(); index < uncommittedCount {
+			continue
+		}
+		position := Position{index - uncommittedCount + 1, 1}
+		overlay.CommitEntry()
+		if state.FinishEntry(position); state.frozenMarker.applied == position {
+			redoneCount += overlay.CountEntries()
+		}
+	}
+	require.Positive(t, redoneCount)
+	require.LessOrEqual(t, redoneCount, 2*committedCount)
+}
