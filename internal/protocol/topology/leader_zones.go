@@ -43,12 +43,14 @@ type Distances struct {
 	hasFirstRanks    bool
 	// latest is from the last round whose reports were complete.
 	latest zoneDistances
+	// least holds the least round trip above 0 that each pair of zones has had.
+	least zoneDistances
 }
 
 // RecordReport takes ownership of roundTrips.
 func (d *Distances) RecordReport(id uint32, roundTrips map[string]time.Duration) {
 	if d.reports == nil {
-		d.reports = map[uint32]map[string]time.Duration{}
+		d.reports, d.least = map[uint32]map[string]time.Duration{}, zoneDistances{}
 	}
 	d.reports[id] = roundTrips
 }
@@ -82,6 +84,10 @@ func (d *Distances) combineReports(nodes []*wire.TopologyNode, zones []string, o
 			}
 			distances[forward] = max(ComputeMedian(samples[forward]), ComputeMedian(samples[backward]))
 			distances[backward], farthest = distances[forward], max(farthest, distances[forward])
+			if distance := distances[forward]; distance > 0 {
+				distance = min(distance, cmp.Or(d.least[forward], distance))
+				d.least[forward], d.least[backward] = distance, distance
+			}
 		}
 	}
 	for _, pair := range unmeasuredPairs {
@@ -98,15 +104,23 @@ func ComputeMedian(roundTrips []time.Duration) time.Duration {
 	return roundTrips[(len(roundTrips)-1)/2]
 }
 
-// estimateLatency returns the mean time of a command if zone leads: the round trips of its client and of its quorum.
-func (distances zoneDistances) estimateLatency(t *wire.Topology, zone string, zones []string) time.Duration {
+// estimateLatency returns the mean time of a command if zone leads: the round trips of its client and of its quorum. The client's is the least
+// that was measured, plus the excess that all links of zone share. The varying round trips of a faulty zone then do not reorder the others.
+func (d *Distances) estimateLatency(t *wire.Topology, zone string, zones []string) time.Duration {
 	var clientSum, quorumSum time.Duration
+	var excesses []time.Duration
 	for _, other := range zones {
-		clientSum += distances[[2]string{zone, other}]
+		if pair := [2]string{zone, other}; d.latest[pair] > 0 {
+			least := cmp.Or(d.least[pair], d.latest[pair])
+			clientSum, excesses = clientSum+least, append(excesses, d.latest[pair]-least)
+		} else if other != zone {
+			excesses = append(excesses, 0)
+		}
 	}
+	clientSum += time.Duration(len(excesses)) * slices.Min(excesses)
 	partitions := t.Groups[:len(t.Groups)-1]
 	for _, placement := range partitions {
-		quorumSum += distances.getQuorumRoundTrip(t, zone, ListTargetVoters(placement))
+		quorumSum += d.latest.getQuorumRoundTrip(t, zone, ListTargetVoters(placement))
 	}
 	return clientSum/time.Duration(len(zones)) + quorumSum/time.Duration(len(partitions))
 }
@@ -154,7 +168,7 @@ func (d *Distances) proposeRanks(t *wire.Topology, currentRanks map[string]uint3
 	d.latest = distances
 	scores := map[string]time.Duration{}
 	for _, zone := range zones {
-		scores[zone] = distances.estimateLatency(t, zone, zones) + time.Duration(currentRanks[zone])*rankMargin
+		scores[zone] = d.estimateLatency(t, zone, zones) + time.Duration(currentRanks[zone])*rankMargin
 		if zone == d.PreferredZone {
 			scores[zone] -= preferenceBonus
 		}
