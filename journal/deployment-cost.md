@@ -30,6 +30,12 @@ artifact once for all its replicas. Neither was measured by itself. With both an
 saturated 8-core machine had a gap of 375 ms, against 471, 890 and 1,447 ms; the arrivals alone left about 220 ms. Five more
 runs with 8 or 64 partitions gave no figure, because the deployment took 9 to 11 s and outlasted their load.
 
+## During faults
+
+Deployments of 20 to 46 s were reported during faults. In the simulated cluster of three regions, where compiling takes no time, 35 deployments met the loss or interruption of a region,
+a killed control leader or a restarted partition leader at different steps. Each was answered within 2.2 s, seven of them as `outcome_unknown` by a node that was cut off.
+The rollout therefore does not explain those times. The compiler's pauses on a busy machine, above, can; no such run was traced.
+
 ## Not tried
 
 - Sending native code from a follower to its leader. It depends on the CPU's features, and a node would execute a peer's bytes.

@@ -20,7 +20,7 @@ The control group cannot decide this, since its own leader may be behind the fau
 | **Order a voter that lacks the entry to campaign** | Chosen. The others were rejected on paper. |
 
 The voters that lack an uncommitted entry are a majority, so the one with the longest log among them can win. The leader gives the order only if that majority answers heartbeats, needs no snapshot,
-and reports no overdue write, long round trip or overdue commit of its own. Stuck disks or slow links everywhere therefore move nothing.
+and reports no overdue write, long round trip or overdue commit of its own. Stuck disks or slow links everywhere therefore move nothing, and [neither does a burst](bugs/burst_moves_sound_leader.md).
 
 The voters that hold the entry are on the leader's side of the fault. Its heartbeat tells them so, and they decline leadership as long as it does. Otherwise the successor would hand over to one of them after 2 s, since their zone still has the best rank.
 
@@ -85,7 +85,7 @@ On a busy machine, with all nodes on four cores, one run each:
 
 ## Limits
 
-- Ranks ignore bandwidth. With 12 KB/s for each connection of the leaders' region, a claim of 900 lines committed in about 1 s, so the leaders left in one run of two, and returned. A client in another region paid that time twice, and half or more of its large claims timed out.
+- Ranks ignore bandwidth, so leaders [leave narrow links one by one](bugs/narrow_region_keeps_leaders.md). Before that, with 12 KB/s for each connection of the leaders' region, a claim of 900 lines committed in about 1 s, so the leaders left in one run of two, and returned. A client in another region paid that time twice, and half or more of its large claims timed out.
   In the run with a `replace_after` of 10 s, its requests also delayed its own region's acknowledgements, and that region counted as lost. With one of its votes dropped, no majority lay beyond the fault, and small claims through it timed out too.
 - If all nodes of the leaders' region stall equally, the leaders stay until the zone's mean round trip costs it its rank.
 - A cluster with large replicas keeps its even spread, and a stalling node keeps the partitions that have no other replica in its region, unless its delay exceeds about 10 ms.

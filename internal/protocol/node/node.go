@@ -119,30 +119,31 @@ type Config struct {
 type Node struct {
 	gossip.Links
 	// creationTime is monotonic.
-	creationTime  time.Duration
-	ticker        *tick.Ticker
-	ranking       tick.Ranking
-	roundTrips    *roundtrip.Table
-	config        Config
-	directory     directory.Directory
-	router        *router.Router
-	indexQueries  *indexquery.Coordinator
-	gossiper      *gossip.Gossiper
-	catalogs      *catalogcache.Cache
-	reporter      *report.Reporter
-	addresses     *addressBook
-	eligibility   leaderEligibility
-	frontier      *checkpoint.Frontier
-	frontierSaver *checkpoint.FrontierSaver
-	gossipLoop    loop.Loop
-	guard         *clockguard.Guard
-	dispatcher    *executor.Dispatcher
-	matcher       *matching.Matcher
-	exports       *export.Service
-	digestLoop    loop.Loop
-	exportLoop    loop.Loop
-	uploadLimit   snapshot.UploadLimit
-	replayMonitor replica.ReplayMonitor
+	creationTime     time.Duration
+	ticker           *tick.Ticker
+	ranking          tick.Ranking
+	roundTrips       *roundtrip.Table
+	config           Config
+	directory        directory.Directory
+	router           *router.Router
+	indexQueries     *indexquery.Coordinator
+	gossiper         *gossip.Gossiper
+	catalogs         *catalogcache.Cache
+	reporter         *report.Reporter
+	addresses        *addressBook
+	eligibility      leaderEligibility
+	frontier         *checkpoint.Frontier
+	frontierSaver    *checkpoint.FrontierSaver
+	gossipLoop       loop.Loop
+	guard            *clockguard.Guard
+	dispatcher       *executor.Dispatcher
+	matcher          *matching.Matcher
+	exports          *export.Service
+	digestLoop       loop.Loop
+	exportLoop       loop.Loop
+	uploadLimit      snapshot.UploadLimit
+	replayMonitor    replica.ReplayMonitor
+	uncommittedBytes replica.TickSum
 	// throttle is nil without Config.ReadIdleShare.
 	throttle *replica.Throttle
 	// topology is the catalog's, or else that of the config.
@@ -176,6 +177,7 @@ func New(configuration Config) (*Node, error) {
 	routerLoop := n.config.Runtime.NewLoop("router")
 	n.router = router.New(n.config.ID, routerLoop, n.config.Network, n.directory)
 	n.indexQueries = &indexquery.Coordinator{Loop: routerLoop, PartitionCount: n.config.Cluster.Placement.PartitionCount, Route: n.routeAfterArchiveCheck}
+	n.router.RoundTrips = n.roundTrips
 	n.router.FindNearFollower = neighborhood{n.config.ID, n.roundTrips, n.topology.Load, n.GetLiveness}.findNearFollower
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
 	n.createGossiper(storedFrontier)

@@ -197,6 +197,27 @@ func TestSessionReadIsForwardedWithinItsRegion(t *testing.T) {
 	require.Equal(t, []string{"c"}, slices.Compact(receivers))
 }
 
+func TestDistanceAloneSendsNoSessionReadToTheLeader(t *testing.T) {
+	t.Parallel()
+	c := startRegionCluster(t, 1, nil)
+	// The round trips of region c become 245 and 265 ms.
+	for c.faultyZone = "c"; c.addedLinkDelay < 100*time.Millisecond; c.scheduler.RunFor(time.Second) {
+		c.addedLinkDelay += 25 * time.Millisecond
+	}
+	c.scheduler.RunFor(3 * time.Second)
+	var receivers []string
+	c.observeMessage = func(_, to group.NodeID, message network.Message) {
+		if message.Kind == network.KindRequest {
+			receivers = append(receivers, getZone(to))
+		}
+	}
+	for _, id := range []group.NodeID{3, 6, 9} {
+		query := &wire.Query{Module: "empty", Handler: "read", Home: "account:home", SessionConsistency: true}
+		c.machines[id].requireSuccess(&wire.Request{Operation: &wire.Request_Query{Query: query}})
+	}
+	require.Equal(t, []string{"c"}, slices.Compact(receivers))
+}
+
 func TestLeadersLeaveALossyRegion(t *testing.T) {
 	t.Parallel()
 	c := startRegionCluster(t, 1, nil)

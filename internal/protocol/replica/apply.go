@@ -175,6 +175,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry, isTrailing bool) error {
 		a.observer.ObserveEntry(committed)
 	}
 	a.watcher.CheckPositions()
+	a.replica.health.ObserveApplyProgress()
 	return nil
 }
 
@@ -206,6 +207,7 @@ func (a *applier) executeEntries(entries []*raftpb.Entry) (executedIndex, digest
 			a.fail(fmt.Errorf("execute entry %d: %w", appended.Index, errors.Join(err, state.Err())))
 		}
 		state.GetOverlay().EndExecution()
+		a.replica.health.ObserveApplyProgress()
 		executedIndex = appended.Index
 	}
 	if !a.IsStateUsable() {

@@ -4,7 +4,6 @@ package replica
 // acknowledgements, or its write-ahead log would grow by the whole absence. To Raft, that is only a slow network.
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,29 +26,16 @@ const (
 // ReplayMonitor is shared by the replicas of a node, and is safe for concurrent use. A replay
 // takes all processors that it can get, so the node declines leadership until all its groups are current.
 type ReplayMonitor struct {
-	endNanos atomic.Int64
-
-	mutex sync.Mutex
-	// queuedBytes sums what the replicas have reported in the tick period at periodIndex, and previousBytes in the one before.
-	periodIndex                int64
-	queuedBytes, previousBytes int
+	endNanos    atomic.Int64
+	queuedBytes TickSum
 }
 
-// addQueuedBytes takes a replica's share once in each tick, or 0, and returns the node's sum.
+// addQueuedBytes is TickSum.addShare.
 func (m *ReplayMonitor) addQueuedBytes(byteCount int, now time.Duration) int {
 	if m == nil {
 		return 0
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if periodIndex := int64(now / tickPeriod); periodIndex > m.periodIndex {
-		if m.previousBytes = m.queuedBytes; periodIndex > m.periodIndex+1 {
-			m.previousBytes = 0
-		}
-		m.periodIndex, m.queuedBytes = periodIndex, 0
-	}
-	m.queuedBytes += byteCount
-	return max(m.queuedBytes, m.previousBytes)
+	return m.queuedBytes.addShare(byteCount, now)
 }
 
 func (m *ReplayMonitor) isReplaying(now time.Duration) bool {

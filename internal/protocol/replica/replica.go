@@ -73,6 +73,8 @@ type Config struct {
 	Throttle *Throttle
 	// ReplayMonitor is also shared; with nil, no replica considers the others.
 	ReplayMonitor *ReplayMonitor
+	// UncommittedBytes is also shared, and sums the uncommitted entries of the node's leaders. It may be nil.
+	UncommittedBytes *TickSum
 
 	// ReadTrustedClock returns the wall clock and whether the node trusts it. It
 	// must be safe for concurrent use. If it is nil, the loop's clock is trusted.

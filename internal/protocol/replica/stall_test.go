@@ -43,6 +43,54 @@ func TestLeaderWithStalledApplyLoopHandsOverToAnUnstalledPeer(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
+// delayLeadersApplyTasks delays each task on the apply loop of whichever machine leads.
+func (c *testCluster) delayLeadersApplyTasks(getDelay func(leader *machine) time.Duration) {
+	c.GetTaskDelay = func(process *simloop.Process, loopName string) time.Duration {
+		for _, m := range c.machines {
+			if loopName == "apply" && m.process == process && m.replica.member != nil && m.replica.member.leadership != nil {
+				return getDelay(m)
+			}
+		}
+		return 0
+	}
+}
+
+func TestLeaderWhoseApplyLoopHasABacklogStays(t *testing.T) {
+	c := startCluster(t, 5)
+	c.RunFor(time.Second)
+	leader := c.getLeader()
+	term := leader.getStatus().Term
+	// Each task takes 50 ms, and the leader's entries follow each other without waiting for it.
+	c.delayLeadersApplyTasks(func(*machine) time.Duration { return 50 * time.Millisecond })
+	r := leader.replica
+	for range 60 {
+		r.tasks.post(func() {
+			if r.member.leadership != nil {
+				require.NoError(t, r.member.node.Propose(nil))
+				r.queueReady()
+			}
+		})
+		c.RunFor(20 * time.Millisecond)
+	}
+	require.True(t, c.RunUntil(2*time.Second, func() bool { return r.GetApplyDelay() >= time.Second }))
+	c.RunFor(2 * time.Second)
+	require.Equal(t, term, c.machines[1].getStatus().Term)
+}
+
+func TestLeadershipReturnsLateToAReplicaThatStallsOnlyAsLeader(t *testing.T) {
+	c := startCluster(t, 5)
+	c.RunFor(time.Second)
+	term := c.getLeader().getStatus().Term
+	c.delayLeadersApplyTasks(func(leader *machine) time.Duration {
+		if leader == c.machines[0] {
+			return 2 * time.Second
+		}
+		return 0
+	})
+	c.RunFor(12 * time.Second)
+	require.Equal(t, term+1, c.machines[1].getStatus().Term)
+}
+
 func TestStalledApplyLoopsEverywhereMoveNothing(t *testing.T) {
 	c := startCluster(t, 5)
 	c.RunFor(time.Second)

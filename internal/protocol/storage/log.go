@@ -176,6 +176,16 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	return append(entries, later...), nil
 }
 
+// CountBytesAfter returns the size of the entries after index, without those in retained files.
+func (l *Log) CountBytesAfter(index uint64) (byteCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index = max(index, l.base.Index); index < l.getLastIndex(); index++ {
+		byteCount += l.slots[index-l.base.Index].size
+	}
+	return byteCount
+}
+
 // ExceedsBytes reports whether the log has the entries after index, and those up to lastIndex have more than maxBytes.
 // Retained files count as more, since Limits.LogBytes of the node's entries have followed them.
 func (l *Log) ExceedsBytes(index, lastIndex uint64, maxBytes int) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 )
 
 const (
@@ -24,8 +25,10 @@ const (
 	deploymentTimeout    = 5 * time.Minute
 	// resendInterval recovers a deployment's lost request or response. Other requests end sooner.
 	resendInterval = 10 * time.Second
-	// After followerTimeout, the leader also gets a session read that was forwarded to a follower.
-	followerTimeout = 100 * time.Millisecond
+	// After followerTimeout and the two round trips that its check may take, the leader also gets a session read that was
+	// forwarded to a follower. maxFollowerTimeout leaves the leader most of requestTimeout.
+	followerTimeout    = 100 * time.Millisecond
+	maxFollowerTimeout = 700 * time.Millisecond
 	// heartbeatInterval is the period in which the node wakes for its heartbeats.
 	heartbeatInterval = 100 * time.Millisecond
 	scanInterval      = 10 * time.Millisecond
@@ -53,6 +56,8 @@ var (
 type Router struct {
 	// FindNearFollower, if set, returns the other node that should get a session read instead of leader, or 0. It must be safe for concurrent use.
 	FindNearFollower func(entry *directory.Entry, leader group.NodeID) group.NodeID
+	// RoundTrips may be nil.
+	RoundTrips *roundtrip.Table
 
 	nodeID    group.NodeID
 	loop      loop.Loop
@@ -278,7 +283,7 @@ func (r *Router) beginAttempt(c *call, leader group.NodeID, now time.Duration) {
 	c.leaderAtAttempt, c.nextAttemptTime, c.resendTime = leader, now+scanInterval, now+resendInterval
 	target := r.selectTarget(c, leader)
 	if target != leader && isSessionQuery(c.request) {
-		c.resendTime = now + followerTimeout
+		c.resendTime = now + min(followerTimeout+2*r.RoundTrips.GetQuorumRoundTrip(c.group.GetReplicas()), maxFollowerTimeout)
 	}
 	next := attempt{call: c, number: c.recordAttempt(), target: target}
 	if target == r.nodeID {

@@ -46,3 +46,16 @@ func TestWaitForThePreferredNodeDoublesUntilItsReset(t *testing.T) {
 	monitor.ObserveTick((backoffResetTicks + 1) * TickPeriod)
 	require.True(t, monitor.PermitReturn(0, 1, preferredReadyTicks))
 }
+
+func TestReplicaDeclinesLeadershipForAtMost80Seconds(t *testing.T) {
+	var monitor Monitor
+	var durations []time.Duration
+	for range 6 {
+		startTick := monitor.GetTickCount()
+		for monitor.ObserveOverdueCommit(); !monitor.IsHealthy(); {
+			monitor.ObserveTick(time.Duration(monitor.GetTickCount()+1) * TickPeriod)
+		}
+		durations = append(durations, time.Duration(monitor.GetTickCount()-startTick)*TickPeriod/time.Second)
+	}
+	require.Equal(t, []time.Duration{10, 20, 40, 80, 80, 80}, durations)
+}

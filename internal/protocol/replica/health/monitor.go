@@ -43,7 +43,10 @@ type Monitor struct {
 	isIneligible bool
 	disk         diskState
 	applyProbe   applyProbe
-	overdue      overdueMark
+	// A leader has more work than a follower, so only the marks show what has cost the replica its leadership.
+	overdue, blocked declineMark
+	// slowCommitTicks holds the ticks of the last slow commits, oldest first, or 0.
+	slowCommitTicks [maxSlowCommitCount]int
 
 	// returnBackoffShift counts the recent handovers to preferredID.
 	returnBackoffShift int
@@ -64,7 +67,7 @@ func (m *Monitor) ObserveTick(now time.Duration) (isCounted bool) {
 	isCounted, m.wasTickLate = !isLate || m.wasTickLate, isLate
 	if isCounted {
 		if m.tickCount++; m.tickCount-m.lastHandoverTick > backoffResetTicks {
-			m.disk.backoffShift, m.overdue.backoffShift, m.returnBackoffShift = 0, 0, 0
+			m.disk.backoffShift, m.overdue.backoffShift, m.blocked.backoffShift, m.returnBackoffShift = 0, 0, 0, 0
 		}
 	}
 	return isCounted
@@ -92,7 +95,7 @@ func (m *Monitor) SetEligible(isEligible bool) { m.isIneligible = !isEligible }
 
 // IsHealthy is false if the replica should lead only when no other can.
 func (m *Monitor) IsHealthy() bool {
-	return !m.isIneligible && !m.IsDiskSlow() && !m.IsApplyStalled() && !m.HasOverdueCommit()
+	return !m.isIneligible && !m.IsDiskSlow() && !m.isApplyBlocked() && !m.isMarked(m.blocked) && !m.HasOverdueCommit()
 }
 
 // ShouldHandOver is the reverse of IsHealthy for a leader. Without a spare voter, a successor would wait for this replica's disk and apply loop too.
@@ -105,6 +108,9 @@ func (m *Monitor) ObserveHandover() {
 	m.lastHandoverTick = m.tickCount
 	if m.IsDiskSlow() {
 		m.disk.backoffShift = min(m.disk.backoffShift+1, maxBackoffShift)
+	}
+	if m.isApplyBlocked() {
+		m.setMark(&m.blocked)
 	}
 }
 

@@ -5,21 +5,27 @@ import "time"
 const (
 	// OverdueCommitTicks after its append, an uncommitted entry has used half of the time in which a request is answered.
 	OverdueCommitTicks = 2 * LeaseTicks
-	// MaxCommitStepDelay is the longest log write or round trip with which a replica could be expected to commit in time.
-	MaxCommitStepDelay time.Duration = OverdueCommitTicks * TickPeriod / 2
-	// overdueMarkTicks is how long a replica declines leadership after an overdue commit. It doubles with each further one.
-	overdueMarkTicks = slowDiskTicks
+	// SlowCommitTicks after it, a distant client's command on two partitions, which takes three such steps, nears that time.
+	SlowCommitTicks = OverdueCommitTicks / 2
+	// MaxCommitStepDelay is the longest round trip with which a replica could be expected to commit in time.
+	MaxCommitStepDelay time.Duration = SlowCommitTicks * TickPeriod
+	// MaxPromptStepDelay is the longest log write or round trip that explains no slow commit.
+	MaxPromptStepDelay = MaxCommitStepDelay / 2
+	// More than maxSlowCommitCount slow commits within slowCommitPeriodTicks count as an overdue one.
+	maxSlowCommitCount    = 2
+	slowCommitPeriodTicks = 600
 )
 
-type overdueMark struct{ untilTick, backoffShift int }
-
-// ObserveOverdueCommit notes that the replica holds an entry that a healthy majority has not received in time.
-func (m *Monitor) ObserveOverdueCommit() {
-	if mark := &m.overdue; !m.HasOverdueCommit() {
-		mark.untilTick = m.tickCount + overdueMarkTicks<<mark.backoffShift
-		mark.backoffShift, m.lastHandoverTick = min(mark.backoffShift+1, maxBackoffShift), m.tickCount
-	}
+// ObserveSlowCommit notes an entry that a healthy majority has not received after SlowCommitTicks, and reports whether that recurs.
+func (m *Monitor) ObserveSlowCommit() (isRecurring bool) {
+	oldestTick := m.slowCommitTicks[0]
+	copy(m.slowCommitTicks[:], m.slowCommitTicks[1:])
+	m.slowCommitTicks[maxSlowCommitCount-1] = m.tickCount
+	return oldestTick != 0 && m.tickCount-oldestTick <= slowCommitPeriodTicks
 }
 
+// ObserveOverdueCommit notes that the replica holds an entry that a healthy majority has not received in time.
+func (m *Monitor) ObserveOverdueCommit() { m.setMark(&m.overdue) }
+
 // HasOverdueCommit reports whether the mark of ObserveOverdueCommit still lasts.
-func (m *Monitor) HasOverdueCommit() bool { return m.tickCount < m.overdue.untilTick }
+func (m *Monitor) HasOverdueCommit() bool { return m.isMarked(m.overdue) }
