@@ -83,7 +83,7 @@ func TestColdStartAcrossAnAcceptedGapHasAManualHold(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "archive")))
 	require.NoError(t, os.Mkdir(filepath.Join(n.directory, "archive"), 0o700))
 	require.NoError(t, localcluster.StartNodes(n.old.Nodes...))
-	n.waitUntilServing()
+	n.waitForStatusText("not serving")
 	for partition := range n.old.PartitionCount {
 		pattern := regexp.MustCompile(fmt.Sprintf(`expected partition %d up to log index (\d+)`, partition))
 		waitUntil(t, func() error {

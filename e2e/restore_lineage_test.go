@@ -158,7 +158,8 @@ func TestReturningOriginalDoesNotDisplaceItsSuccessor(t *testing.T) {
 	l.registerAndArchive(restored.client, 0)
 
 	// The original has a cold start without its mount, and so begins a later epoch than its successor's.
-	require.NoError(t, errors.Join(os.Remove(l.mountPath), original.Start(), l.old.WaitUntilServing(t.Context())))
+	require.NoError(t, errors.Join(os.Remove(l.mountPath), original.Start()))
+	waitForLogLine(t, original.Process, "cannot compare the log with the archive")
 	require.NoError(t, os.Symlink(l.location.URL, l.mountPath))
 	waitForLogLine(t, original.Process, successor.ErrSuperseded.Error())
 	original.Kill()

@@ -26,10 +26,10 @@ Comparing indexes is not enough: an old disk can hold uncommitted entries at arc
 | Requests before the check | Result |
 |---|---|
 | Serve at once | Rejected: two histories then hold acknowledged commands, and either remedy loses some. A peer that logs the new epoch also loses its later entries in a restore. |
-| Wait until the check passes | Rejected: a cold start in an archive outage would be a full outage. |
-| Wait for the first answer or error, for at most 5 s | Chosen. Segments also wait for a second comparison after the old send lease. |
+| Wait until the check passes | Rejected at first, since a cold start in an archive outage is then a full outage. [Chosen later](bugs/old_disks_serve_while_archive_unreadable.md). |
+| Wait for the first answer or error, for at most 5 s | Chosen at first. Segments also wait for a second comparison after the old send lease. |
 
-So only old disks together with an unreadable archive, or with a segment that arrives between the two comparisons, acknowledge commands before the halt. None of them has paid, and the halt's reason counts their leaves.
+With that, old disks together with an unreadable archive, or with a segment that arrived between the two comparisons, acknowledged commands before the halt.
 
 ## Not done
 

@@ -65,6 +65,15 @@ func (c *archivedCluster) requireServiceAfterLoss(epochID uint64) {
 	require.Equal(c.t, epochID, acceptedID)
 }
 
+func (c *archivedCluster) requireRefusalsFor(duration time.Duration) {
+	const interval = 100 * time.Millisecond
+	for range duration / interval {
+		c.RunFor(interval)
+		require.Equal(c.t, wire.Code_CODE_UNAVAILABLE, c.call(c.newCommand("add:a/1:a", "a/1")).Code)
+		require.Equal(c.t, wire.Code_CODE_UNAVAILABLE, c.call(newQuery("get:a/1:a", "a/1")).Code)
+	}
+}
+
 func TestColdStartBehindTheArchiveHaltsUntilTheLossIsAccepted(t *testing.T) {
 	c := attachArchive(t, newTestCluster(t, 1, 2, 1))
 	c.loseArchivedCommand()
@@ -83,25 +92,30 @@ func TestColdStartAcknowledgesNothingBeforeASlowArchiveAnswers(t *testing.T) {
 	c.loseArchivedCommand()
 	c.latency = 4 * time.Second
 	c.group.beginEpoch(2)
-	for range 50 {
-		c.RunFor(100 * time.Millisecond)
-		require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.call(c.newCommand("add:a/1:a", "a/1")).Code)
-		require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.call(newQuery("get:a/1:a", "a/1")).Code)
-	}
+	c.requireRefusalsFor(5 * time.Second)
 }
 
-func TestColdStartDuringAnArchiveOutageServesAndHaltsLater(t *testing.T) {
+func TestColdStartOnOldDisksAnswersNothingDuringAnArchiveOutage(t *testing.T) {
 	c := newArchivedCluster(t)
 	c.loseArchivedCommand()
 	c.archiveErr = errors.New("outage")
 	c.group.beginEpoch(2)
-	c.RunFor(3 * time.Second)
-	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
-	c.RunFor(time.Minute)
+	c.requireRefusalsFor(time.Minute)
 	require.True(t, c.group.getLeader().GetArchiving().IsArchiveStalled(), "a replica with access should lead")
 	c.archiveErr = nil
-	require.Contains(t, c.requireHaltBehindArchive(), "a restore discards")
+	require.NotContains(t, c.requireHaltBehindArchive(), "a restore discards")
 	require.Empty(t, c.gateway.Log.Calls)
+}
+
+func TestColdStartOnCurrentDisksServesOnceTheArchiveReturns(t *testing.T) {
+	c := newArchivedCluster(t)
+	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
+	c.archiveErr = errors.New("outage")
+	c.group.beginEpoch(2)
+	c.requireRefusalsFor(10 * time.Second)
+	c.archiveErr = nil
+	c.RunFor(2 * time.Second)
+	c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
 }
 
 func TestColdStartHaltsIfItAdoptsOtherEntriesAtArchivedIndexes(t *testing.T) {
@@ -150,7 +164,7 @@ func TestColdStartSeesASegmentThatArrivesWithinTheSendLease(t *testing.T) {
 	c.group.installOldDisks(entryCount)
 	c.archiveErr = nil
 	c.group.beginEpoch(2)
-	c.RunFor(1900 * time.Millisecond)
+	c.requireRefusalsFor(1900 * time.Millisecond)
 	require.NoError(t, c.archive.Client.WriteSegment(t.Context(), segment, c.config))
 	c.requireHaltBehindArchive()
 }

@@ -120,13 +120,11 @@ func TestPaymentHoldCoversTheLostTimeInTheArchive(t *testing.T) {
 	require.Greater(t, c.group.getLeader().paymentHolds.List[0].StatementUntilUnixNanos, lossUnixNanos)
 }
 
-func TestUnreadableArchiveDelaysNoCommandAndMovesTheFenceLater(t *testing.T) {
+func TestSlowClocksRunNoLostCommandDuringOrAfterAnArchiveOutage(t *testing.T) {
 	c := newArchivedCluster(t)
 	lost := c.loseCommandsWithSlowClocks(15 * time.Second)
 	c.archiveErr = errors.New("outage")
-	c.RunFor(2 * time.Second)
-	require.NotNil(t, c.call(c.newCommandAt(-15*time.Second)).Receipt)
-	c.archiveErr = nil
+	c.Schedule(35*time.Second, func() { c.archiveErr = nil })
 	require.Equal(t, wire.Code_CODE_TOO_OLD, c.retryUntilAnswered(lost[0], 100*time.Millisecond, time.Minute))
 }
 

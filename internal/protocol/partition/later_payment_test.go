@@ -111,6 +111,7 @@ func TestLookupFindsAnAcknowledgedEventThatARestoreHasLost(t *testing.T) {
 	c.delayArchive(time.Millisecond)
 	c.group.rollBack(int(c.group.getLeader().leader.archiving.Archiver.GetPublishedIndex()))
 	c.group.beginEpoch(2)
+	c.RunFor(time.Second)
 	c.requireUpdates(">accepted=1 accepted>applied=1")
 	c.RunFor(time.Minute)
 	c.requireUpdates(">accepted=1 accepted>applied=1 applied>returned=1")

@@ -51,7 +51,7 @@ func TestRetryOfACommittedDeclineSucceedsDuringAHold(t *testing.T) {
 	decline := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, Sequence: intent.Sequence, Key: intent.Key}
 	require.Equal(t, wire.Code_CODE_OK, c.sendOperation(decline).Code)
 	c.group.beginEpoch(2)
-	c.RunFor(2 * time.Second)
+	c.RunFor(3 * time.Second)
 	require.True(t, c.group.getLeader().IsHoldingPayments())
 	response := c.call(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: decline}})
 	require.Equal(t, wire.Code_CODE_OK, response.Code, response.Message)
@@ -106,7 +106,7 @@ func TestListingRevealsAnOldCopyOfTheArchive(t *testing.T) {
 		rollBackArchive()
 		c.group.rollBack(entryCount)
 		c.group.beginEpoch(2)
-		if c.RunFor(2 * time.Second); isResubmitted {
+		if c.RunFor(3 * time.Second); isResubmitted {
 			c.resubmitClaim()
 		}
 		c.RunFor(time.Minute)

@@ -114,7 +114,7 @@ func (d *Driver) UpdateArchive() {
 	}
 	d.backlogBytes.Store(state.BacklogBytes)
 	d.backlogSinceUnixNanos.Store(sinceUnixNanos)
-	d.isStalled.Store(d.Committed.Archive.HasOutputCommit && (d.Archiver.IsStalled() || d.ColdStart.IsComparisonStalled()))
+	d.isStalled.Store(d.Committed.Archive.HasOutputCommit && d.Archiver.IsStalled() || d.ColdStart.IsComparisonStalled())
 	d.Archiver.PublishMarked(d.Committed)
 	mayArchive := d.ColdStart.MayArchiveEpoch()
 	d.delegated.AdvanceWrite(d.GetMachine(), d.Committed, mayArchive)

@@ -5,8 +5,8 @@ package coldstart
 // that the log lacks, the disks are old, and the replica halts until an operator accepts the loss. Nothing is logged:
 // the archive holds both the evidence and the acceptance, so the check works under every protocol version.
 //
-// Requests and channel batches wait for the first result. A halted epoch so stays unknown to clients and peers, and a
-// restore loses nothing. If the archive is unreadable they proceed, but nothing is archived, and so nothing is paid.
+// Requests and channel batches wait until the check has passed, however long the archive is unreadable. A halted epoch
+// so stays unknown to clients and peers, and a restore loses nothing.
 
 import (
 	"context"
@@ -26,10 +26,8 @@ import (
 )
 
 const (
-	// firstComparisonTimeout bounds the wait of requests for an archive that does not answer.
-	firstComparisonTimeout = 5 * time.Second
-	comparisonTimeout      = 10 * time.Minute
-	comparisonRetryDelay   = time.Second
+	comparisonTimeout    = 10 * time.Minute
+	comparisonRetryDelay = time.Second
 	// finalComparisonDelay outlasts the send lease of the ended epoch's leader, which may still archive and send.
 	finalComparisonDelay = executor.SendLeaseDuration + core.MaxClockSkewNanos
 )
@@ -56,10 +54,11 @@ type Check struct {
 // archiveComparison is the state of the check in one epoch.
 type archiveComparison struct {
 	epoch *corepb.Epoch
-	// Monotonic times. requestTime is that of the last read.
-	startTime, requestTime, retryTime time.Duration
-	// hasResult is true after the first answer or error.
-	isRunning, hasResult, hasPassed bool
+	// Monotonic times.
+	startTime, retryTime time.Duration
+	isRunning, hasPassed bool
+	// hasFailed is true if the last read has ended with an error.
+	hasFailed bool
 	// hasLoggedGap is true once the log has the arguments of 'quorate archive accept-gap'.
 	hasLoggedGap bool
 	// lostTail is the last archived entry that the log is known to lack, or nil.
@@ -96,8 +95,11 @@ func (k *Check) IsComparisonStalled() bool {
 
 // GetColdStartReason says why the replica may neither answer nor exchange channel batches, or is empty.
 func (k *Check) GetColdStartReason() string {
-	if c := k.findPendingComparison(); c != nil && !c.epoch.Genesis && !c.hasResult &&
-		(!c.isRunning || k.Loop.GetElapsed()-c.requestTime < firstComparisonTimeout) {
+	switch c := k.findPendingComparison(); {
+	case c == nil || c.lostTail != nil || c.epoch.Genesis:
+	case c.hasFailed:
+		return "the partition has had a cold start, and waits until it can compare its log with the archive; the log of " + k.NodeID.String() + " has the error"
+	default:
 		return "the partition has had a cold start, and this replica is comparing its log with the archive"
 	}
 	return k.GetArchiveHaltReason()
@@ -162,7 +164,7 @@ func (k *Check) compareWithArchive(c *archiveComparison, recordsLoss bool) {
 	}
 	finalTime := c.startTime + finalComparisonDelay
 	isFinal := c.epoch.Genesis || k.Loop.GetElapsed() >= finalTime
-	c.isRunning, c.requestTime = true, k.Loop.GetElapsed()
+	c.isRunning = true
 	k.Archive.RunTask(comparisonTimeout, func(ctx context.Context) {
 		var (
 			tails []ledger.Tail
@@ -181,19 +183,21 @@ func (k *Check) compareWithArchive(c *archiveComparison, recordsLoss bool) {
 			}
 			k.finishComparison(c, tails, err)
 			if err == nil && c.lostTail == nil {
-				c.hasPassed, c.retryTime = isFinal, finalTime
+				if c.hasPassed, c.retryTime = isFinal, finalTime; !isFinal {
+					k.Loop.PostAfter(max(finalTime-k.Loop.GetElapsed(), 0), k.AdvanceColdStartCheck)
+				}
 			}
 		})
 	})
 }
 
 func (k *Check) finishComparison(c *archiveComparison, tails []ledger.Tail, err error) {
-	if isNewGap := errors.Is(err, ledger.ErrNotContinued) && !c.hasLoggedGap; isNewGap || err != nil && !c.hasResult {
+	if isNewGap := errors.Is(err, ledger.ErrNotContinued) && !c.hasLoggedGap; isNewGap || err != nil && !c.hasFailed {
 		c.hasLoggedGap = isNewGap
-		k.Logger.Warn("cannot compare the log with the archive; commands continue, and nothing is archived or paid",
+		k.Logger.Warn("cannot compare the log with the archive; the partition waits for that",
 			"partition", k.ID, "error", err)
 	}
-	c.hasResult, c.retryTime = true, k.Loop.GetElapsed()+comparisonRetryDelay
+	c.hasFailed, c.retryTime = err != nil, k.Loop.GetElapsed()+comparisonRetryDelay
 	k.OnResult()
 	if err != nil {
 		return

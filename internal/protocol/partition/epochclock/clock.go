@@ -197,9 +197,14 @@ func (k *Clock) findLostTime(epochs []*corepb.Epoch, retryDelay time.Duration) {
 			return
 		}
 		k.Loop.PostAfter(retryDelay, func() {
-			if c.askerID == askerID {
-				k.findLostTime(epochs, min(2*retryDelay, maxLostTimeRetryDelay))
+			if c.askerID != askerID {
+				return
 			}
+			// An epoch that has archived nothing waits for the archive, and admits commands soon after its return.
+			if machine := k.GetMachine(); machine != nil && machine.GetLedger().GetArchiveState().ArchivedIndex > epochs[len(epochs)-1].ArchivedIndex {
+				retryDelay = min(2*retryDelay, maxLostTimeRetryDelay)
+			}
+			k.findLostTime(epochs, retryDelay)
 		})
 	})
 }
