@@ -47,6 +47,8 @@ func TestLostPaymentWaitsForTheRepeatOfALostDeployment(t *testing.T) {
 	n.restoreToOwnNodes()
 	require.Equal(t, "open", n.waitForLostRecord("claim_ids").State)
 	require.Contains(t, n.waitForLostRecord("deploy:").Detail, "Module.Required")
+	refusal := n.run(1, "submit", "nightly", "run_transfer", `{"provider_id": "r01/P", "date": "2027-01-02"}`, "--timeout", "3s")
+	require.Contains(t, refusal.stderr, "lists in Module.Required")
 	require.Contains(t, n.run(1, "effects", "acknowledge", "--all", "--booked").stderr, "has not been offered")
 	require.Contains(t, n.run(1, "effects", "release").stderr, "are open")
 	require.Equal(t, "open", n.waitForLostRecord("claim_ids").State)

@@ -1,16 +1,24 @@
-# A version that a lost deployment bars takes commands
+# A version that a lost deployment bars took commands
 
-`barred_version_runs_after_restore`. **Found by** a model tester. **Open**; it is what [`lost_deployment_reactivates_barred_version`](lost_deployment_reactivates_barred_version.md) has left.
+`barred_version_runs_after_restore`. **Found by** a model tester. It was what [`lost_deployment_reactivates_barred_version`](lost_deployment_reactivates_barred_version.md) had left.
 
-**How it shows.** After a restore that loses a deployment with `Module.Required`, the earlier version commits commands until the operator deploys again. Its payments are held.
+**How it showed.** After a restore that lost a deployment with `Module.Required`, the earlier version committed commands until the operator deployed again. Its payments were held.
 
-**Cause.** Only the payment hold reads the lost decisions, after the partitions have begun to serve, and it keeps them on one partition.
+**Cause.** Only the payment hold read the lost decisions, after the partitions had begun to serve, and it keeps them on one partition.
 
-**A fix** must refuse the module's commands on every partition from its first entry until the lost decisions are known, which would lengthen every cold start.
-It would also make all commands depend on the archive and on every other partition after a power loss, which now only payments do.
+**Fix.** Every partition has logged the deployment itself. During a hold for its own history, its leader reads its discarded entries before it takes a command, and refuses each new one that
+could run a barred version, also by a call (`partition/versiongate`). The bar ends with a version that has the names, or with the hold. The earlier objection, that commands would then need the
+archive after a power loss, fell with [`old_disks_serve_while_archive_unreadable`](old_disks_serve_while_archive_unreadable.md).
 
-**What it can harm.** `Module.Required` protects rows that the later version has written, and the restored history has none. The earlier version sees exactly the rows that it saw at that time.
-The one thing that outlives the loss is a payment: its handler runs only after `effects release`, which waits for this decision, and the intents that the earlier version emits meanwhile cannot be resent.
-So a client can get a receipt from logic that the operator had replaced, as after any lost deployment, and no money leaves on it.
+| Other design | Why not |
+|---|---|
+| The restore writes the names into the configs | It misses a cold start with `--accept-data-loss`. |
+| A logged bar | It needs protocol 5, so it misses the restore of every released cluster. |
+| Deploy the lost version again unaided | A restore is often meant to undo it. |
 
-**Test.** `TestVersionThatALostDeploymentBarsTakesNoCommand` in `internal/protocol/partition`.
+**Cost.** Each new leader reads the partition's discarded segments once while the hold lasts, and takes no command until then, also in an archive outage. After an ordinary cold start, that is the lineages and
+usually no segment. After `--until`, it is all that was discarded; that time was not measured.
+
+**Not covered.** A partition that had not archived the activation cannot know it. Neither can one whose segment with it is unreadable three times. Sends and timers that the version had accepted still run. No money leaves on any of these, as before.
+
+**Tests.** `TestVersionThatALostDeploymentBarsTakesNoCommand` and `TestBarOfALostDeploymentOutlastsAColdStartAndEndsWithTheRelease` in `internal/protocol/partition`; `TestLostPaymentWaitsForTheRepeatOfALostDeployment` in `e2e`.

@@ -1,13 +1,15 @@
-# A deployment that reaches only earlier releases is unchecked
+# A deployment that reached only earlier releases ran without its feature
 
-`old_nodes_accept_later_feature`. **Found by** the model that fixed [`module_active_before_its_protocol`](module_active_before_its_protocol.md), by reading. **Open.**
+`old_nodes_accept_later_feature`. **Found by** the model that fixed [`module_active_before_its_protocol`](module_active_before_its_protocol.md), by reading.
 
-**How it shows.** Below protocol 4, a client other than `quorate module deploy` sends a module to a node of an earlier release, and the control leader runs one too. Neither refuses the feature, and the partitions activate the module.
+**How it showed.** Below protocol 4, a client other than `quorate module deploy` sent a module to a node of an earlier release, and the control leader ran one too. Neither refused the feature,
+and this build's leaders then ran the module with the feature ignored: without its `RequireRole`, or with an untracked payment.
 
-**Cause.** The check is in the command line, the receiving node and the control leader. A partition's leader makes none.
+**Cause.** The check was in the command line, the receiving node and the control leader. A partition made none.
 
-**A fix** in that leader would leave the deployment pending on some partitions, since the earlier control leader has already accepted it.
-It cannot be whole either. While the control leader runs an earlier release, so may a partition's leader, and then no code of this build is on the deployment's path. This build's followers
-must apply that entry as the earlier release does, or they diverge. A refusal by only the upgraded leaders would split the partitions between two versions for the rest of the upgrade, which is worse than the bug.
+**Fix.** The activation stands, since refusing it would split the partitions between two versions. But this build refuses the module's commands and queries as `unavailable`, and names `finalize-upgrade`, until
+the partition's protocol has every feature of that version and of its callees (`partition/versiongate`). No entry changes. What a leader of an earlier release admits is beyond any fix, and is part of `K8`.
+
+**Cost.** Such a module stops from the upgrade of its leader until the finalization or a rollback. Below protocol 4, a replica reads each active artifact once.
 
 **Test.** `TestVersionFromAnEarlierControlLeaderRunsOnlyUnderItsProtocol` in `internal/protocol/partition`.

@@ -154,6 +154,8 @@ const (
 	FinishedKeys Rule = Fourth
 	// Jobs lets a module visit the rows of a table or an index.
 	Jobs Rule = Fourth
+	// DeploymentFeatureChecks has every feature that a module can declare, so no active version uses one that is ignored.
+	DeploymentFeatureChecks Rule = Fourth
 	// TrackedPayments follows the intents of an effect with a settlement until they are declined, returned or final.
 	TrackedPayments Rule = Fourth
 )

@@ -65,11 +65,7 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 			continue
 		}
 		prefix := getEpochPrefix(partition, lineage.GetEpochID())
-		unixNanos, err := a.readLastStamp(ctx, prefix)
-		if errors.Is(err, blobstore.ErrColdStorage) {
-			unixNanos = fork.UnixNanos
-		}
-		if unixNanos != 0 && unixNanos < sinceUnixNanos {
+		if a.hasEpochEndedBefore(ctx, prefix, fork, sinceUnixNanos) {
 			continue
 		}
 		for extent, err := range a.scanSegmentsAfter(ctx, prefix, Position{fork.ArchivedIndex, fork.ArchivedTreeSize}, math.MaxUint64) {
@@ -87,8 +83,20 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 	return slices.DeleteFunc(mergeStagings(decisions), func(decision LostDecision) bool { return decision.Time.UnixNano() < sinceUnixNanos }), nil
 }
 
-// actionStage is the Action of an artifact's staging, which only describes the deployments of its code hash.
-const actionStage = "stage"
+// hasEpochEndedBefore is false if the archive does not show that.
+func (a *Archive) hasEpochEndedBefore(ctx context.Context, epochPrefix string, fork *corepb.Epoch, sinceUnixNanos int64) bool {
+	unixNanos, err := a.readLastStamp(ctx, epochPrefix)
+	if errors.Is(err, blobstore.ErrColdStorage) {
+		unixNanos = fork.UnixNanos
+	}
+	return unixNanos != 0 && unixNanos < sinceUnixNanos
+}
+
+const (
+	actionDeploy = "deploy"
+	// actionStage is the Action of an artifact's staging, which only describes the deployments of its code hash.
+	actionStage = "stage"
+)
 
 func mergeStagings(decisions []LostDecision) []LostDecision {
 	stagingByTarget := map[string]LostDecision{}
@@ -192,7 +200,7 @@ func describeDecision(item *corepb.Item) LostDecision {
 	case item.GetStageModule() != nil:
 		return describeStaging(item.GetStageModule())
 	case item.GetActivateModule() != nil:
-		return LostDecision{Action: "deploy", Target: hex.EncodeToString(item.GetActivateModule().CodeHash)}
+		return LostDecision{Action: actionDeploy, Target: hex.EncodeToString(item.GetActivateModule().CodeHash)}
 	case treatment.IsStable && !operation.IsRepeatedEvent:
 		return LostDecision{
 			Action: policy.FormatActionName(operation.Action), Target: cmp.Or(operation.Key, operation.Gateway),

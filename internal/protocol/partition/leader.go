@@ -261,7 +261,7 @@ func (l *leader) proposeEntry() bool {
 		if !isFound {
 			break
 		}
-		if l.outcomes.RefuseLostSession(r) || l.refuseEarlyTenant(r, protocolVersion) {
+		if l.outcomes.RefuseLostSession(r) || l.refuseEarlyTenant(r, protocolVersion) || l.readiness.Versions.RefuseCommand(r) {
 			continue
 		}
 		r.InLog = true

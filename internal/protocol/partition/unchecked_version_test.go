@@ -1,9 +1,9 @@
 package partition
 
 import (
-	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,7 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 // createChangedDeployment returns the requests that stage and activate a version. Like those of an earlier release, they name no protocol.
@@ -26,41 +26,71 @@ func createChangedDeployment(t *testing.T, change func(*wire.Manifest)) (stage, 
 		&wire.Request{Operation: &wire.Request_ActivateModule{ActivateModule: &wire.ActivateModule{CodeHash: codeHash[:], ControlEpoch: 2}}}
 }
 
-func TestVersionThatALostDeploymentBarsTakesNoCommand(t *testing.T) {
-	c := newMatchedCluster(t)
+// loseRequiringDeployment returns the requests of the lost deployment, and a command that the history has kept.
+func loseRequiringDeployment(t *testing.T) (c matchedCluster, deployment []*wire.Request, kept *wire.Request) {
+	c = newMatchedCluster(t)
+	kept = c.newCommand("add:a/1:a", "a/1")
+	c.requireResult("1", c.call(kept.CloneVT()))
 	c.waitUntilStable()
 	keptEntryCount := len(c.group.log)
 	stage, activation := createChangedDeployment(t, func(manifest *wire.Manifest) {
 		tables := &manifest.EntityTypes[0].Tables
 		*tables, manifest.Required = append(*tables, &wire.Table{Name: "notes"}), []string{"table account/notes"}
 	})
-	require.Zero(t, c.call(stage).Code)
-	require.Zero(t, c.call(activation).Code)
+	require.Zero(t, c.call(stage.CloneVT()).Code)
+	require.Zero(t, c.call(activation.CloneVT()).Code)
 	c.waitUntilStable()
-	c.loseHistory(keptEntryCount)
+	c.group.rollBack(keptEntryCount)
+	c.group.beginEpoch(2)
+	for range 600 {
+		c.RunFor(50 * time.Millisecond)
+		require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.call(c.newCommand("put:a/1:row:1", "a/1")).Code)
+	}
+	require.Contains(t, c.call(c.newCommand("put:a/1:row:1", "a/1")).Message, `lacks "table account/notes"`)
 	require.True(t, slices.ContainsFunc(c.listLostPayments("bank"), func(record *wire.LostPayment) bool {
 		return record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_DECISION && record.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN
 	}))
+	return c, []*wire.Request{stage, activation}, kept
+}
 
-	response := c.group.getLeader().call(c.newCommand("put:a/1:row:1", "a/1"))
-	knownbug.ExpectFailure(t, "barred_version_runs_after_restore", func() error {
-		if response.Code == wire.Code_CODE_OK && response.Rejection == nil {
-			return errors.New("the barred version has committed a command")
-		}
-		return nil
-	})
+func TestVersionThatALostDeploymentBarsTakesNoCommand(t *testing.T) {
+	c, deployment, kept := loseRequiringDeployment(t)
+	c.requireResult("1", c.call(kept))
+	c.requireResult("1", c.call(newQuery("get:a/1:a", "a/1")))
+	for _, request := range deployment {
+		require.Zero(t, c.call(request).Code)
+	}
+	c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
+}
+
+func TestBarOfALostDeploymentOutlastsAColdStartAndEndsWithTheRelease(t *testing.T) {
+	c, _, _ := loseRequiringDeployment(t)
+	c.group.beginEpoch(3)
+	c.RunFor(30 * time.Second)
+	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
+	c.releaseManualHold()
+	c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
+	c.group.beginEpoch(4)
+	c.RunFor(3 * time.Second)
+	c.requireResult("3", c.call(c.newCommand("add:a/1:a", "a/1")))
 }
 
 func TestVersionFromAnEarlierControlLeaderRunsOnlyUnderItsProtocol(t *testing.T) {
-	leader := newTestClusterAtVersion(t, 1, 1, 3, version.Third).groups[0].getLeader()
+	c := newTestClusterAtVersion(t, 1, 1, 3, version.Third)
+	leader := c.groups[0].getLeader()
 	stage, activation := createChangedDeployment(t, func(manifest *wire.Manifest) {
 		manifest.Handlers[0].RequiredRoles = []string{"approver"}
 		require.Error(t, schema.CheckProtocolFeatures(manifest, false, version.Third))
 	})
-	knownbug.ExpectFailure(t, "old_nodes_accept_later_feature", func() error {
-		if leader.call(stage).Code == wire.Code_CODE_OK && leader.call(activation).Code == wire.Code_CODE_OK {
-			return errors.New("a version with RequireRole is active under protocol 3")
-		}
-		return nil
-	})
+	require.Zero(t, leader.call(stage).Code)
+	require.Zero(t, leader.call(activation).Code)
+	for _, request := range []*wire.Request{c.newCommand("add:a/1:a", "a/1"), newQuery("get:a/1:a", "a/1")} {
+		response := leader.call(request)
+		require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)
+		require.Contains(t, response.Message, "finalize-upgrade")
+	}
+	c.protocolVersion = version.Fourth
+	c.RunFor(2 * view.IdleTickInterval)
+	require.Zero(t, leader.call(newQuery("get:a/1:a", "a/1")).Code)
+	require.Zero(t, leader.call(c.newCommand("add:a/1:a", "a/1")).Code)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
+	"github.com/nivara-health/quorate/internal/protocol/partition/versiongate"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
@@ -17,6 +18,7 @@ type Gate struct {
 	*view.Replica
 	ColdStart *coldstart.Check
 	Clock     *epochclock.Clock
+	Versions  *versiongate.Gate
 
 	isReady, isComparing atomic.Bool
 	fenceUnixNanos       atomic.Int64
@@ -67,7 +69,7 @@ func (g *Gate) getUnreadyReason() string {
 	case unixNanos <= g.GetMachine().GetDedup().GetFenceUnixNanos() || g.GetMachine().HasProvisionalFence():
 		return "the partition has had a cold start and waits for its fence to pass"
 	}
-	return ""
+	return g.Versions.GetUncheckedReason()
 }
 
 // maxListedPeers bounds the partitions that a message names.

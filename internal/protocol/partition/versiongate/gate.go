@@ -1,0 +1,95 @@
+// Package versiongate refuses the requests of an active module version that must not run yet.
+//
+// Nothing is logged, because earlier releases must apply the same entries: a refused request never reaches the log.
+package versiongate
+
+import (
+	"fmt"
+
+	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/partition/request"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
+)
+
+// Gate belongs to the apply loop.
+type Gate struct {
+	*view.Replica
+
+	lost *lostDeployments
+	// featureErrors caches checkFeatures.
+	featureErrors map[featureKey]error
+}
+
+type featureKey struct {
+	codeHash        execution.CodeHash
+	protocolVersion uint32
+}
+
+// RefuseCommand reports whether it has refused r. The retry of a command that has run keeps its answer.
+func (g *Gate) RefuseCommand(r *request.Request) bool {
+	if r.GetCommand() == nil {
+		return false
+	}
+	var err error
+	if bars := g.listBars(); len(bars) > 0 {
+		err = g.checkVersions(r.GetCommand().Module, func(active *modules.Version) error { return checkBars(bars, active) })
+	}
+	if err == nil && !g.hasAllFeatures() {
+		err = g.checkVersions(r.GetCommand().Module, g.checkFeatures)
+	}
+	return err != nil && !g.GetMachine().HasEarlierResult(r.GetCommand()) && g.refuseRequest(r, err)
+}
+
+// RefuseQuery reports whether it has refused r. A barred version may read, since the kept rows are its own.
+func (g *Gate) RefuseQuery(r *request.Request) bool {
+	if g.hasAllFeatures() {
+		return false
+	}
+	err := g.checkVersions(r.GetQuery().GetModule(), g.checkFeatures)
+	return err != nil && g.refuseRequest(r, err)
+}
+
+func (g *Gate) refuseRequest(r *request.Request, err error) bool {
+	g.Requests.Refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: %v", g.ID, err)
+	return true
+}
+
+// checkVersions returns the first error of check for the active version of module, or for one that it can call.
+func (g *Gate) checkVersions(module string, check func(*modules.Version) error) error {
+	table := g.GetMachine().GetModules()
+	root := table.GetActiveVersion(module)
+	if root == nil {
+		return nil
+	}
+	for _, callee := range table.LinkActiveVersions(root).ListVersions() {
+		if err := check(callee); err != nil {
+			return err
+		}
+	}
+	return check(root)
+}
+
+func (g *Gate) hasAllFeatures() bool {
+	return version.DeploymentFeatureChecks.AppliesAt(g.GetMachine().GetProtocolVersion())
+}
+
+// checkFeatures repeats the check of a deployment, which the nodes of an earlier release do not make.
+func (g *Gate) checkFeatures(active *modules.Version) error {
+	key := featureKey{active.CodeHash, max(g.GetMachine().GetProtocolVersion(), version.First)}
+	if err, isCached := g.featureErrors[key]; isCached {
+		return err
+	}
+	artifact, err := g.GetMachine().GetModules().ReadArtifact(active)
+	if err != nil {
+		return fmt.Errorf("read the artifact of module %s: %w", active.Manifest.Module, err)
+	}
+	if g.featureErrors == nil {
+		g.featureErrors = map[featureKey]error{}
+	}
+	g.featureErrors[key] = schema.CheckProtocolFeatures(active.Manifest, execution.ReadsCaller(artifact), key.protocolVersion)
+	return g.featureErrors[key]
+}

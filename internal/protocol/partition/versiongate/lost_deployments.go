@@ -1,0 +1,125 @@
+package versiongate
+
+// A restore or an accepted loss can discard a deployment whose Module.Required bars the version that is active again.
+// Every partition has logged that deployment itself, so its leader reads it from the partition's own discarded entries.
+// The bar ends with a version that has the names, or with the payment hold, whose release needs an operator's decision.
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/modules"
+	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/partition/view"
+)
+
+const (
+	readTimeout = time.Hour
+	// lossStartMargin exceeds the skew between the clocks of two leaders.
+	lossStartMargin = time.Second
+	// After maxUnreadableCount reads in which the archive has answered, but not with all discarded entries, the readable
+	// ones suffice. Damage is a reason to restore, so it must not stop the restored cluster.
+	maxUnreadableCount = 3
+)
+
+// lostDeployments is what the archive has beyond the history of epochID, from sinceUnixNanos on.
+type lostDeployments struct {
+	epochID        uint64
+	sinceUnixNanos int64
+	// bars are the deployments with Module.Required.
+	bars                         []ledger.LostDecision
+	isReading, isRead, hasFailed bool
+	unreadableCount              int
+}
+
+// findLossStart returns 0 unless the partition holds payments for a loss of its own history.
+func (g *Gate) findLossStart() (sinceUnixNanos int64) {
+	for index := range g.Cluster.Gateways {
+		if loss, isHeld := g.GetMachine().GetLostHistory().FindPossibleLoss(g.Cluster.Gateways[index].Name); isHeld && !loss.IsOfPeer {
+			sinceUnixNanos = wire.SelectEarlierStart(sinceUnixNanos, loss.SinceUnixNanos)
+		}
+	}
+	return sinceUnixNanos
+}
+
+// GetUncheckedReason is empty unless this replica leads and does not know yet which deployments are lost. It then begins to read them.
+func (g *Gate) GetUncheckedReason() string {
+	if g.Archive == nil || !g.IsLeading() {
+		return ""
+	}
+	sinceUnixNanos, epochID := g.findLossStart(), g.GetMachine().GetLineage().GetEpoch()
+	if sinceUnixNanos == 0 {
+		return ""
+	}
+	if g.lost == nil || g.lost.epochID != epochID || g.lost.sinceUnixNanos > sinceUnixNanos {
+		g.lost = &lostDeployments{epochID: epochID, sinceUnixNanos: sinceUnixNanos}
+	}
+	if g.lost.isRead {
+		return ""
+	}
+	if !g.lost.isReading {
+		g.readLostDeployments(g.lost)
+	}
+	return "the partition has had a cold start, and its leader is searching the archive for lost deployments"
+}
+
+func (g *Gate) readLostDeployments(lost *lostDeployments) {
+	epochs := g.GetMachine().GetLineage().ListEpochs()
+	lost.isReading = true
+	g.Archive.RunTask(readTimeout, func(ctx context.Context) {
+		deployments, err := g.Archive.Client.ListLostDeployments(ctx, g.ID, epochs, lost.sinceUnixNanos-int64(lossStartMargin))
+		g.Loop.Post(func() {
+			if err != nil && !lost.hasFailed {
+				g.Logger.Warn("cannot search the archive for lost deployments", "partition", g.ID, "error", err)
+			}
+			if lost.hasFailed = err != nil; errors.Is(err, ledger.ErrUnreadableLoss) {
+				lost.unreadableCount++
+			}
+			if err != nil && lost.unreadableCount < maxUnreadableCount || g.GetMachine() == nil {
+				g.Loop.PostAfter(view.LossCheckRetryDelay, func() { lost.isReading = false })
+				return
+			}
+			lost.isRead, lost.bars = true, g.selectBars(deployments)
+		})
+	})
+}
+
+// selectBars adds the manifests of the versions whose staging the history has kept.
+func (g *Gate) selectBars(deployments []ledger.LostDecision) (bars []ledger.LostDecision) {
+	for _, deployment := range deployments {
+		codeHash, _ := hex.DecodeString(deployment.Target) // The ledger has encoded it.
+		if staged := g.GetMachine().GetModules().GetVersion(codeHash); staged != nil {
+			deployment.Module, deployment.Required = staged.Manifest.Module, staged.Manifest.Required
+		}
+		if len(deployment.Required) > 0 {
+			bars = append(bars, deployment)
+		}
+	}
+	return bars
+}
+
+// listBars returns the lost deployments that are in force.
+func (g *Gate) listBars() []ledger.LostDecision {
+	if g.lost == nil || len(g.lost.bars) == 0 || g.lost.epochID != g.GetMachine().GetLineage().GetEpoch() || g.findLossStart() == 0 {
+		return nil
+	}
+	return g.lost.bars
+}
+
+func checkBars(bars []ledger.LostDecision, active *modules.Version) error {
+	for _, bar := range bars {
+		if bar.Module != active.Manifest.Module {
+			continue
+		}
+		if name := schema.FindMissingName(bar.Required, active.Manifest); name != "" {
+			return fmt.Errorf("the active version of module %s lacks %q, which the lost deployment of %.12s lists in Module.Required; "+
+				"deploy that again, or acknowledge its loss and run 'quorate effects release'", bar.Module, name, bar.Target)
+		}
+	}
+	return nil
+}
