@@ -9,8 +9,12 @@ import (
 	"sync/atomic"
 )
 
+// ErrRevocationUnarchived means that the nodes refuse a token, but that a restore with --keep-tokens may revive it.
+var ErrRevocationUnarchived = errors.New("the nodes refuse the token, but the archive has not recorded that, " +
+	"so a restore with --keep-tokens may revive it; repeat the revocation once the archive works")
+
 // RevokeTokenEverywhere revokes a token through the control group. Unless more than half of the nodes then
-// confirm it, it tells each node. Its error names the nodes that may still accept the token.
+// confirm it, it tells each node. Its error names the nodes that may still accept the token, or is ErrRevocationUnarchived.
 func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) error {
 	revocation, err := c.RevokeToken(ctx, "", tokenID)
 	if err != nil || revocation.Complete {
@@ -20,22 +24,32 @@ func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) erro
 	if err != nil {
 		return err
 	}
-	if revocation.Replicated && c.isRevokedOnMajority(ctx, status, tokenID) {
+	isOnMajority := revocation.Replicated && c.isRevokedOnMajority(ctx, status, tokenID)
+	if isOnMajority && !revocation.Unarchived {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	failures := make([]error, len(status.Nodes))
+	var isArchived atomic.Bool
+	isArchived.Store(!revocation.Unarchived)
 	var requests sync.WaitGroup
 	for index, member := range status.Nodes {
 		requests.Go(func() {
-			if _, err := c.RevokeToken(ctx, member.URL, tokenID); err != nil {
+			if answer, err := c.RevokeToken(ctx, member.URL, tokenID); err != nil {
 				failures[index] = fmt.Errorf("node %s may accept the token until it reaches the control group: %w", member.ID, err)
+			} else if !answer.Unarchived {
+				isArchived.Store(true)
 			}
 		})
 	}
 	requests.Wait()
-	return errors.Join(failures...)
+	if err := errors.Join(failures...); err != nil && !isOnMajority {
+		return err
+	} else if !isArchived.Load() {
+		return ErrRevocationUnarchived
+	}
+	return nil
 }
 
 // isRevokedOnMajority asks the nodes, because their liveness lags behind a split. Half of the nodes keep their

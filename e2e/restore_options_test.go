@@ -3,11 +3,11 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +18,6 @@ import (
 	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/process/provision"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -104,8 +103,8 @@ func TestRestoreThatDiscardsABackupNeedsItsRecord(t *testing.T) {
 	l.restoreToNode("--name", secondName, "--no-roll-forward")
 }
 
-func TestRestoreFromAnotherLocationContinuesTheSchedule(t *testing.T) {
-	location := blobtest.NewDirectory(t)
+func TestRestoreFromAnotherLocationOrOntoANewArchiveContinuesTheSchedule(t *testing.T) {
+	location, newArchivePath := blobtest.NewDirectory(t), t.TempDir()
 	require.NoError(t, os.MkdirAll(location.URL, 0o700))
 	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1, ConfigureNode: func(node *config.Node) {
 		node.Backup = config.Backup{BlobStore: location}
@@ -113,39 +112,68 @@ func TestRestoreFromAnotherLocationContinuesTheSchedule(t *testing.T) {
 	l.createBackup(l.old.GetClusterFilePath())
 	l.waitUntilArchived()
 	l.old.Nodes[0].Kill()
-	directory := filepath.Join(t.TempDir(), "restored")
-	l.runRestore(0, directory, "--node-url", "http://"+reserveAddress(t))
-	node, err := config.LoadNode(provision.GetConfigPath(directory, 1))
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "restore_ends_backup_schedule", func() error {
-		if !node.Backup.IsEnabled() {
-			return errors.New("the restored config has no backup section")
-		}
-		return nil
-	})
+	for _, flags := range [][]string{nil, {"--no-roll-forward", "--new-archive", "--archive", newArchivePath}} {
+		restored := l.restoreToNode(flags...)
+		node, err := config.LoadNode(provision.GetConfigPath(filepath.Dir(restored.clusterFilePath), 1))
+		require.NoError(t, err)
+		require.True(t, node.Backup.IsEnabled())
+		require.Equal(t, flags != nil, node.Backup.URL == newArchivePath)
+		require.NoError(t, restored.Start())
+		l.registerAndArchive(restored.client, 0)
+		name := strings.TrimSpace(runCommand(t, 0, "backup", "create", "--on-nodes", "--cluster", restored.clusterFilePath).stdout)
+		runCommand(t, 0, "backup", "verify", name, "--url", node.Backup.URL, "--key-file", node.Backup.KeyFile)
+		restored.Kill()
+	}
 }
 
-func TestKeptTokensOmitOneRevokedInAnArchiveOutage(t *testing.T) {
+func TestWithdrawalOfATokenSucceedsOnlyOnceARestoreWouldKeepIt(t *testing.T) {
 	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
-	_, created, err := l.old.Client.CreateToken(t.Context(), client.TokenRequest{Name: "revoked", Roles: []string{"read"}})
+	_, revoked, err := l.old.Client.CreateToken(t.Context(), client.TokenRequest{Name: "revoked", Roles: []string{"read"}})
+	require.NoError(t, err)
+	_, rotated, err := l.old.Client.CreateToken(t.Context(), client.TokenRequest{Name: "rotated", Roles: []string{"read"}})
 	require.NoError(t, err)
 	l.createBackup(l.old.GetClusterFilePath())
 	l.waitUntilArchived()
+	requireRevoked := func(connection *client.Client) {
+		var tokens []client.Token
+		waitUntil(t, func() (err error) {
+			tokens, err = connection.ListTokens(t.Context())
+			return err
+		})
+		require.True(t, slices.ContainsFunc(tokens, func(token client.Token) bool { return token.ID == revoked.ID && token.Revoked }))
+	}
+
 	require.NoError(t, os.Remove(l.mountPath))
-	runCommand(t, 0, "token", "revoke", created.ID, "--cluster", l.old.GetClusterFilePath())
+	revocation := []string{"token", "revoke", revoked.ID, "--cluster", l.old.GetClusterFilePath()}
+	require.Contains(t, runCommand(t, 1, revocation...).stderr, "the archive has not recorded that")
+	requireRevoked(l.old.Client)
+	rotation := runCommand(t, 1, "token", "rotate", rotated.ID, "--grace", "1h", "--timeout", "5s", "--cluster", l.old.GetClusterFilePath())
+	require.Contains(t, rotation.stderr, "the archive has not recorded it")
+	require.NoError(t, os.Symlink(l.location.URL, l.mountPath))
+	runCommand(t, 0, revocation...)
+	l.waitUntilArchived()
 	l.old.Nodes[0].Kill()
 
+	refusal := l.runRestore(1, filepath.Join(t.TempDir(), "restored"), "--node-url", "http://"+reserveAddress(t),
+		"--keep-tokens", "--no-roll-forward", "--new-archive", "--archive", t.TempDir())
+	require.Contains(t, refusal.stderr, "omit --keep-tokens")
 	restored := l.restoreToNode("--keep-tokens")
 	require.NoError(t, restored.Start())
-	var tokens []client.Token
-	waitUntil(t, func() (err error) {
-		tokens, err = restored.client.ListTokens(t.Context())
-		return err
-	})
-	knownbug.ExpectFailure(t, "unarchived_revocation_is_revived", func() error {
-		if slices.ContainsFunc(tokens, func(token client.Token) bool { return token.ID == created.ID && !token.Revoked }) {
-			return errors.New("the revoked token is valid")
-		}
-		return nil
-	})
+	requireRevoked(restored.client)
+}
+
+func TestRestoreKeepsOnlyAnIssuerThatItsOperatorNames(t *testing.T) {
+	issuer := "https://" + reserveAddress(t)
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1, ConfigureNode: func(node *config.Node) {
+		node.Cluster.OIDC = config.OIDC{Issuer: issuer, Audience: "quorate"}
+	}})
+	l.createBackup(l.old.GetClusterFilePath())
+	l.waitUntilArchived()
+	l.old.Nodes[0].Kill()
+	for expected, flags := range map[string][]string{"": {"--keep-tokens"}, issuer: {"--keep-tokens", "--keep-issuer", issuer}} {
+		restored := l.restoreToNode(flags...)
+		node, err := config.LoadNode(provision.GetConfigPath(filepath.Dir(restored.clusterFilePath), 1))
+		require.NoError(t, err)
+		require.Equal(t, expected, node.Cluster.OIDC.Issuer)
+	}
 }

@@ -1057,3 +1057,15 @@ No second model has read these changes.
 | Four tests in `dependent_expiry_test.go`, and `TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished`, raise the floor above the dependent's write | The write alone now keeps the row, which would hide the owner check and the awaited payment. |
 | The tests in `result_update_test.go` run at protocol 4 | Only there does an update replace its callback. |
 | `TestBuildFindsADifferenceThatNeedsAComputedValue` is deleted, and the simulator has no step `core.run_declared_update` | The cluster no longer books such a difference, and no seed runs protocol 4. |
+
+## A cold start that waits for the archive
+
+No second model has read these changes.
+
+| Change | Reason |
+|---|---|
+| `TestColdStartDuringAnArchiveOutageServesAndHaltsLater` and `TestUnreadableArchiveDelaysNoCommandAndMovesTheFenceLater` are replaced by tests that require refusals | They asserted [the bug](bugs/old_disks_serve_while_archive_unreadable.md). |
+| `losePauseChanges`, `TestRetryOfACommittedDeclineSucceedsDuringAHold`, `TestListingRevealsAnOldCopyOfTheArchive` and `TestLookupFindsAnAcknowledgedEventThatARestoreHasLost` send their first request 3 s after the cold start instead of 2 s | The partition serves after 2.25 s. The requests still fall within the hold. |
+| `TestColdStartAcrossAnAcceptedGapHasAManualHold` and `TestReturningOriginalDoesNotDisplaceItsSuccessor` no longer wait for service without the archive | There is none. The first now requires `not serving`. |
+| `TestVersionFromAnEarlierControlLeaderRunsOnlyUnderItsProtocol` requires that no request runs, instead of a refused activation | A leader [cannot refuse that](bugs/old_nodes_accept_later_feature.md). |
+| `TestKeptTokensOmitOneRevokedInAnArchiveOutage` is replaced by `TestWithdrawalOfATokenSucceedsOnlyOnceARestoreWouldKeepIt` | No restore can know a revocation that never left the lost cluster. The test requires that it does not succeed. |

@@ -50,7 +50,8 @@ type backupRestoreCommand struct {
 	NewArchive        bool      `help:"With --no-roll-forward: the old archive is lost for good, and --archive names a new one."`
 	AuditAuthorityKey string    `xor:"authority" placeholder:"FILE" help:"The old cluster's audit-authority-key, so that its trust root also verifies new proofs."`
 	NewAuditAuthority bool      `xor:"authority" help:"If that key is lost, sign under a new trust root. Proofs that auditors hold stay valid under the old one."`
-	KeepTokens        bool      `help:"Keep the backup's client tokens and OIDC issuer, except those that the archive records as withdrawn since."`
+	KeepTokens        bool      `help:"Keep the backup's client tokens, except those that the archive records as withdrawn since."`
+	KeepIssuer        string    `placeholder:"URL" help:"With --keep-tokens, keep the backup's oidc section, whose issuer this must be. Check that it has not been withdrawn."`
 	OldNodeURL        []string  `placeholder:"URL" help:"URLs of the old nodes, if they differ from those at the time of the backup."`
 
 	GatewayListURL map[string]string `mapsep:"none" placeholder:"NAME=URL" help:"Set the list_url of a gateway, so that its payments are matched unaided."`
@@ -74,6 +75,9 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 	}
 	if c.OnNodes && len(c.NodeURL) == 0 {
 		return newUsageError("--on-nodes requires --node-url")
+	}
+	if c.KeepIssuer != "" && !c.KeepTokens {
+		return newUsageError("--keep-issuer requires --keep-tokens")
 	}
 	if c.NewArchive && !c.NoRollForward {
 		return newUsageError("--new-archive requires --no-roll-forward")
@@ -110,7 +114,7 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 			Backups: store, BackupLocation: location, OnNodes: c.OnNodes,
 			Cluster: provision.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
 			Archive: archive, OnUnusedLocations: printUnusedLocations, RollForward: !c.NoRollForward, DryRun: c.DryRun,
-			NewArchive: c.NewArchive, PredecessorURLs: c.OldNodeURL, ListURLByGateway: c.GatewayListURL,
+			NewArchive: c.NewArchive, KeptIssuer: c.KeepIssuer, PredecessorURLs: c.OldNodeURL, ListURLByGateway: c.GatewayListURL,
 		}
 		if !c.DryRun {
 			if options.Schedule, err = backup.FindSchedule(ctx, store, manifest); err != nil {
@@ -183,12 +187,12 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options resto
 	}
 	reportPath := filepath.Join(c.Directory, backup.ReportFileName)
 	fmt.Printf("Wrote %s. Payments are held until they are matched; 'quorate effects lost' says if that needs you.\n", reportPath)
-	if options.ContinuesSchedule() {
-		fmt.Printf("The nodes continue the backups at %s, with the key file %s beside their configs.\n", c.URL, provision.DefaultBackupKeysName)
+	if location, found := options.FindScheduleLocation(); found {
+		fmt.Printf("The nodes continue the backups at %s, with the key file %s beside their configs.\n", location.URL, provision.DefaultBackupKeysName)
 	} else {
 		fmt.Println("The nodes write no backups until their configs have a backup section.")
 	}
-	if oidc := options.Cut.Manifest.Cluster.OIDC; oidc.Issuer != "" && !c.KeepTokens {
+	if oidc := options.Cut.Manifest.Cluster.OIDC; oidc.Issuer != "" && c.KeepIssuer == "" {
 		fmt.Printf("The nodes refuse OIDC tokens until their configs have an oidc section. The backup's issuer was %q.\n", oidc.Issuer)
 	}
 	if c.DevGatewayDir == "" {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -129,20 +130,21 @@ type tokenRevokeCommand struct {
 
 func (c *tokenRevokeCommand) Run(ctx context.Context) error {
 	return c.useClient(func(clusterClient *client.Client) error {
-		if err := clusterClient.RevokeTokenEverywhere(ctx, c.ID); err != nil {
-			return err
+		revocationErr := clusterClient.RevokeTokenEverywhere(ctx, c.ID)
+		if revocationErr != nil && !errors.Is(revocationErr, client.ErrRevocationUnarchived) {
+			return revocationErr
 		}
 		if fmt.Printf("Revoked token %s.\n", c.ID); c.KeepJobs {
-			return nil
+			return revocationErr
 		}
 		paused, err := clusterClient.PauseJobsOfToken(ctx, c.ID)
 		for _, job := range paused {
 			fmt.Printf("Paused its job %s %s %s. 'quorate jobs resume' continues it, and 'quorate jobs cancel' ends it.\n", job.Module, job.Name, job.ID)
 		}
 		if err != nil {
-			return fmt.Errorf("the token is revoked, but its jobs may still run, so repeat this command: %w", err)
+			err = fmt.Errorf("the token is revoked, but its jobs may still run, so repeat this command: %w", err)
 		}
-		return nil
+		return errors.Join(revocationErr, err)
 	})
 }
 

@@ -153,7 +153,7 @@ func (c *creation) describeCluster(ctx context.Context) error {
 	}
 	cutUnixNanos := cmp.Or(description.ServerUnixNanos, c.Source.GetUnixNanos())
 	c.manifest = &backuppb.Manifest{
-		Version: fullFormatVersion, CutUnixNanos: cutUnixNanos, ClusterConfig: response.ClusterConfig,
+		Version: fullFormatVersion, CutUnixNanos: cutUnixNanos, ClusterConfig: response.ClusterConfig, NodeSchedule: response.Schedule,
 		Name: fmt.Sprintf("%s-%016x", convertTime(cutUnixNanos).Format(nameTimeLayout), c.ExportID),
 	}
 	var urls []string

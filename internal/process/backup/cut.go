@@ -87,7 +87,7 @@ type CutOptions struct {
 	Loader  execution.Loader
 	// Concurrency is the number of requests that the archive, and each Target, gets at a time. Up to 1, no goroutine is started.
 	Concurrency int
-	// KeepTokens keeps the client tokens and the OIDC issuer of the backup valid, except for what AccessRecords have withdrawn.
+	// KeepTokens keeps the client tokens of the backup valid, except for what AccessRecords have withdrawn.
 	KeepTokens    bool
 	AccessRecords ledger.AccessRecords
 	// Meter may be nil.

@@ -204,11 +204,13 @@ func findNextParent(backups []*Listed) string {
 	return ""
 }
 
-// FindSchedule returns the schedule with which the nodes of the cluster of manifest have written to store, or nil.
-// A backup through the command has none of its own.
+// FindSchedule returns the schedule of the nodes of the cluster of manifest, or nil.
+// A backup through the command of an older release has none of its own.
 func FindSchedule(ctx context.Context, store ObjectStore, manifest *Manifest) ([]byte, error) {
 	if len(manifest.Schedule) > 0 {
 		return manifest.Schedule, nil
+	} else if len(manifest.NodeSchedule) > 0 {
+		return manifest.NodeSchedule, nil
 	}
 	names, err := listNamesUnder(ctx, store, manifestPrefix)
 	for _, name := range slices.Backward(names) {

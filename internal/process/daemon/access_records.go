@@ -3,14 +3,15 @@ package daemon
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/access"
 )
 
-// tokenRequestPrefix begins the Request of each action that can revoke a token or shorten its life.
-const tokenRequestPrefix = "POST /v1/tokens"
+// accessCheckInterval separates the comparisons of unchanged credentials with the archive, which may have been replaced.
+const accessCheckInterval = time.Minute
 
 // accessRecorder keeps the archive's ledger.AccessRecords up to date. The node that has served a request records
 // its result before it answers. The control group's leader adds the issuer, and whatever that node could not record.
@@ -18,24 +19,23 @@ type accessRecorder struct {
 	instance *instance
 	registry *access.Registry
 	// recorded is the set that recordIfLeading has last recorded in this period of leadership, or nil.
-	recorded []*wire.Credential
+	recorded   []*wire.Credential
+	recordTime time.Time
 }
 
-func (r *accessRecorder) recordTokens(ctx context.Context) error {
-	credentials := r.registry.GetSet()
-	if !slices.ContainsFunc(credentials, func(credential *wire.Credential) bool { return credential.Revoked || credential.ExpiresUnixNanos != 0 }) {
-		return nil
-	}
-	return r.instance.ledgerArchive.RecordAccess(ctx, &r.instance.config.Cluster, credentials, false)
+// ArchiveCredential implements server.Host.
+func (h *host) ArchiveCredential(ctx context.Context, credential *wire.Credential) error {
+	i := h.access.instance
+	return i.ledgerArchive.RecordAccess(ctx, &i.config.Cluster, []*wire.Credential{credential}, false)
 }
 
 func (r *accessRecorder) recordIfLeading(ctx context.Context) (err error) {
 	i, credentials := r.instance, r.registry.GetSet()
 	if i.node.GetLeader(group.ControlID) != i.config.ID || !i.successors.HasServingRecord() {
 		r.recorded = nil
-	} else if !slices.Equal(credentials, r.recorded) {
+	} else if !slices.Equal(credentials, r.recorded) || time.Since(r.recordTime) >= accessCheckInterval {
 		if err = i.ledgerArchive.RecordAccess(ctx, &i.config.Cluster, credentials, true); err == nil {
-			r.recorded = credentials
+			r.recorded, r.recordTime = credentials, time.Now()
 		}
 	}
 	return err

@@ -108,11 +108,6 @@ func (h *host) BeginAction(action *wire.OperatorAction, priority server.ActionPr
 func (h *host) EndAction(ctx context.Context, action *wire.OperatorAction) error {
 	defer h.running.Delete(h.getPath(action))
 	h.updateAction(action)
-	var recorder sync.WaitGroup
-	defer recorder.Wait()
-	if action.Status == http.StatusOK && strings.HasPrefix(action.Request, tokenRequestPrefix) {
-		recorder.Go(func() { _ = h.access.recordTokens(ctx) }) // The control group's leader repeats it.
-	}
 	err := h.replicateAction(ctx, action)
 	if err != nil && action.Status == http.StatusOK && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		h.copyActionToPeers(ctx, action)

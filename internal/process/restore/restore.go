@@ -35,12 +35,14 @@ import (
 // maxInstallConcurrency bounds the stores that are written at a time, since each has its own caches.
 const maxInstallConcurrency = 5
 
+var errLostRevocations = errors.New("the archive is new or has a gap, so it cannot show which tokens were revoked after the backup; omit --keep-tokens")
+
 // Options is the argument of CreateFromBackup.
 type Options struct {
 	// Cut selects the history. CreateFromBackup sets all but its Manifest, Until, KeepTokens and Meter.
 	Cut     backup.CutOptions
 	Backups *blobstore.Store
-	// BackupLocation is that of Backups, with absolute paths and the nodes' credentials. See ContinuesSchedule.
+	// BackupLocation is that of Backups, with absolute paths and the nodes' credentials. See FindScheduleLocation.
 	BackupLocation config.BlobStore
 	// Schedule is the result of backup.FindSchedule.
 	Schedule []byte
@@ -59,6 +61,9 @@ type Options struct {
 	OnUnusedLocations func([]string)
 	// NewArchive permits an Archive that lacks the history before the backup.
 	NewArchive bool
+	// KeptIssuer is the backup's OIDC issuer if the operator vouches for it, or "". It requires Cut.KeepTokens.
+	// A config withdraws an issuer, so nothing waits for the archive's record of that.
+	KeptIssuer string
 	// PredecessorURLs are those of the old nodes. If it is empty, they are taken from the backup and the archive.
 	PredecessorURLs []string
 	// DryRun ends once the cut is verified. It creates no cluster, and contacts no old node.
@@ -67,9 +72,16 @@ type Options struct {
 	WriteFiles func(stagingPath string, created *provision.CreatedCluster, report *backup.Report) error
 }
 
-// ContinuesSchedule reports whether the new nodes write backups to BackupLocation, as the old ones did. A cluster with
-// a new archive may be a copy beside the original, whose backups it would supersede and whose retention it would drive.
-func (o *Options) ContinuesSchedule() bool { return len(o.Schedule) > 0 && !o.NewArchive }
+// FindScheduleLocation returns where the new nodes write backups, unless the old ones wrote none. A cluster with a new archive may
+// be a copy beside the original, whose backups it would supersede and whose retention it would drive. It uses its own archive's location.
+func (o *Options) FindScheduleLocation() (location config.BlobStore, found bool) {
+	if location = o.BackupLocation; o.NewArchive {
+		own := o.Archive.ListLocations()[0]
+		location.URL, location.AccessKeyID, location.SecretAccessKey = own.URL, own.AccessKeyID, own.SecretAccessKey
+	}
+	// The new archive may be beside the original's backups.
+	return location, len(o.Schedule) > 0 && (!o.NewArchive || location.URL != o.BackupLocation.URL)
+}
 
 // restoration is one call of CreateFromBackup.
 type restoration struct {
@@ -102,6 +114,9 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 	if err := checkAuditAuthority(options.Cluster.AuditAuthorityKey, original); err != nil {
 		return nil, nil, err
 	}
+	if options.KeptIssuer != "" && options.KeptIssuer != original.OIDC.Issuer {
+		return nil, nil, fmt.Errorf("the issuer to keep is %q, but the backup's is %q", options.KeptIssuer, original.OIDC.Issuer)
+	}
 	directory, err := config.MakeAbsolutePath(options.Cluster.Directory)
 	if err != nil {
 		return nil, nil, err
@@ -128,13 +143,16 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 			return nil, nil, fmt.Errorf("%w: %w", backup.ErrArchive, err)
 		}
 	}
-	if options.Cut.KeepTokens && !options.NewArchive {
+	if options.Cut.KeepTokens && options.NewArchive {
+		return nil, nil, errLostRevocations
+	}
+	if options.Cut.KeepTokens {
 		if options.Cut.AccessRecords, err = archive.ReadAccessRecords(ctx, original.ID); err != nil {
 			return nil, nil, fmt.Errorf("%w: list the revoked tokens: %w", backup.ErrArchive, err)
 		}
 	}
-	options.Cluster.KeepsOriginalOIDC = options.Cut.KeepTokens && !options.Cut.AccessRecords.IsIssuerReplaced(original.OIDC)
-	if options.Cut.KeepTokens && !options.Cluster.KeepsOriginalOIDC && original.OIDC.Issuer != "" {
+	options.Cluster.KeepsOriginalOIDC = options.KeptIssuer != "" && !options.Cut.AccessRecords.IsIssuerReplaced(original.OIDC)
+	if options.KeptIssuer != "" && !options.Cluster.KeepsOriginalOIDC {
 		slog.Warn("the backup's OIDC issuer has been replaced since, so the restored configs have no oidc section", "issuer", original.OIDC.Issuer)
 	}
 	if len(options.PredecessorURLs) == 0 {
@@ -197,7 +215,9 @@ func (r *restoration) runAttempt(ctx context.Context, buildCut func(context.Cont
 	if r.cut, err = buildCut(ctx, r.Cut); err != nil {
 		return err
 	}
-	r.cut.Report.ListTime = r.listTime
+	if r.cut.Report.ListTime = r.listTime; r.Cut.KeepTokens && slices.Contains(r.cut.Restore.HoldCauses, config.HoldCauseNewArchive) {
+		return errLostRevocations
+	}
 	if err := recordUnloggedScopes(r.cut, &r.Options); err != nil {
 		return err
 	}
@@ -266,12 +286,12 @@ func (r *restoration) installCluster(ctx context.Context, directory string) erro
 		return err
 	}
 	cluster.Archive, cluster.Archive.KeyFile = r.Archive, ""
-	if r.ContinuesSchedule() {
+	if location, found := r.FindScheduleLocation(); found {
 		err := json.Unmarshal(r.Schedule, &cluster.Backup)
 		if err = errors.Join(err, copyKeyFile(r.BackupLocation.KeyFile, filepath.Join(cluster.Directory, provision.DefaultBackupKeysName))); err != nil {
 			return fmt.Errorf("continue the schedule of backups: %w", err)
 		}
-		cluster.Backup.BlobStore, cluster.Backup.KeyFile = r.BackupLocation, ""
+		cluster.Backup.BlobStore, cluster.Backup.KeyFile = location, ""
 	}
 	// Each node keeps these scopes in a file of its own.
 	cluster.Gateways = slices.Clone(cluster.Gateways)

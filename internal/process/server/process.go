@@ -25,6 +25,8 @@ type Host interface {
 	EndAction(ctx context.Context, action *wire.OperatorAction) error
 	// SaveCredentials returns once Config.Credentials is durable.
 	SaveCredentials() error
+	// ArchiveCredential returns nil once a restore would apply the revocation or the expiry of credential.
+	ArchiveCredential(ctx context.Context, credential *wire.Credential) error
 	GetProtocolVersion() uint32
 	// Restart begins an orderly stop, after which the process executes its binary again.
 	// It refuses a binary that cannot run this node.

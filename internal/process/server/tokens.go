@@ -94,8 +94,19 @@ func (s *Server) postToken(w http.ResponseWriter, r *http.Request) (any, *proble
 	if failure := s.replicateCredentials(r.Context(), updates...); failure != nil {
 		return nil, failure
 	}
-	s.authorizer.credentials.Merge(updates)
+	if s.authorizer.credentials.Merge(updates); request.Replaces != "" {
+		if err := s.archiveCredential(r.Context(), s.authorizer.credentials.Find(updates[1].TokenHash)); err != nil {
+			return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN,
+				"the rotation has taken effect, but the archive has not recorded it, so a restore may revive the old token: %v", err)
+		}
+	}
 	return convertCredential(s.authorizer.credentials.Find(created.TokenHash)), nil
+}
+
+func (s *Server) archiveCredential(ctx context.Context, restricted *wire.Credential) error {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	return s.host.ArchiveCredential(ctx, restricted)
 }
 
 // validateTokenRequest checks what the qualification of roles would hide.
@@ -180,9 +191,13 @@ func (s *Server) postRevocation(_ http.ResponseWriter, r *http.Request) (any, *p
 	if err := s.host.SaveCredentials(); err != nil {
 		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "node %v refuses the token, but cannot store that: %v", s.nodeID, err)
 	}
+	archiveResult := make(chan error, 1)
+	go func() { archiveResult <- s.archiveCredential(r.Context(), revoked) }()
 	isReplicated := access.Find(s.backend.GetCatalog().GetCredentials(), revoked.TokenHash).GetRevoked()
 	isReplicated = isReplicated || s.replicateCredentials(r.Context(), revoked) == nil
-	return client.Revocation{Replicated: isReplicated, Complete: isReplicated && s.isRevokedOnMajority(r.Context(), revoked)}, nil
+	isOnMajority := isReplicated && s.isRevokedOnMajority(r.Context(), revoked)
+	isArchived := <-archiveResult == nil
+	return client.Revocation{Replicated: isReplicated, Complete: isOnMajority && isArchived, Unarchived: !isArchived}, nil
 }
 
 func (s *Server) isRevokedOnMajority(ctx context.Context, revoked *wire.Credential) bool {

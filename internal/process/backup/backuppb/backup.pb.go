@@ -931,7 +931,9 @@ type Manifest struct {
 	// The backup that an incremental one continues.
 	ParentName string `protobuf:"bytes,7,opt,name=parent_name,json=parentName,proto3" json:"parent_name,omitempty"`
 	// A config.Backup as JSON, if the nodes have written the backup.
-	Schedule      []byte `protobuf:"bytes,8,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Schedule []byte `protobuf:"bytes,8,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// The same for any backup of a cluster whose nodes have a schedule, wherever they write. Older releases record none.
+	NodeSchedule  []byte `protobuf:"bytes,9,opt,name=node_schedule,json=nodeSchedule,proto3" json:"node_schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,6 +1020,13 @@ func (x *Manifest) GetParentName() string {
 func (x *Manifest) GetSchedule() []byte {
 	if x != nil {
 		return x.Schedule
+	}
+	return nil
+}
+
+func (x *Manifest) GetNodeSchedule() []byte {
+	if x != nil {
+		return x.NodeSchedule
 	}
 	return nil
 }
@@ -1219,7 +1228,7 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\agenesis\x18\x03 \x01(\bR\agenesis\x12\x16\n" +
 	"\x06forced\x18\x1e \x01(\bR\x06forced\"8\n" +
 	"\x04Part\x120\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x18.quorate.backup.v1.BlockR\x06blocks\"\x99\x02\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x18.quorate.backup.v1.BlockR\x06blocks\"\xbe\x02\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
@@ -1229,7 +1238,8 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\tnode_urls\x18\x06 \x03(\tR\bnodeUrls\x12\x1f\n" +
 	"\vparent_name\x18\a \x01(\tR\n" +
 	"parentName\x12\x1a\n" +
-	"\bschedule\x18\b \x01(\fR\bschedule\"\xab\x02\n" +
+	"\bschedule\x18\b \x01(\fR\bschedule\x12#\n" +
+	"\rnode_schedule\x18\t \x01(\fR\fnodeSchedule\"\xab\x02\n" +
 	"\rGroupManifest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x127\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1b.quorate.backup.v1.PositionR\bsnapshot\x12-\n" +

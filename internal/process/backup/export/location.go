@@ -118,6 +118,14 @@ func (s *Service) setChain(request *backuppb.ExportRequest, respond responder) e
 	return nil
 }
 
+func (s *Service) describeCluster() (*backuppb.ExportResponse, error) {
+	response, err := s.config.Describe()
+	if err == nil && s.config.Location != nil {
+		response.Schedule, err = json.Marshal(s.config.Location.Schedule.GetSchedule())
+	}
+	return response, err
+}
+
 func (s *Service) describeChain(exportID uint64) (*backuppb.ExportResponse, error) {
 	schedule, response := s.config.Location.Schedule, &backuppb.ExportResponse{}
 	for otherID, held := range s.leases {

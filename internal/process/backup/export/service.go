@@ -127,7 +127,7 @@ func (s *Service) runStep(request *backuppb.ExportRequest, respond responder) er
 	}
 	switch request.Step {
 	case backuppb.ExportRequest_STEP_DESCRIBE:
-		respond(s.config.Describe())
+		respond(s.describeCluster())
 	case backuppb.ExportRequest_STEP_BEGIN:
 		respond(&backuppb.ExportResponse{}, s.beginLease(request.ExportId))
 	case backuppb.ExportRequest_STEP_RENEW:

@@ -43,6 +43,9 @@ func (h *Host) EndAction(_ context.Context, action *wire.OperatorAction) error {
 // SaveCredentials implements server.Host.
 func (*Host) SaveCredentials() error { return nil }
 
+// ArchiveCredential implements server.Host.
+func (*Host) ArchiveCredential(context.Context, *wire.Credential) error { return nil }
+
 // GetProtocolVersion implements server.Host.
 func (h *Host) GetProtocolVersion() uint32 { return max(h.ProtocolVersion.Load(), version.First) }
 
