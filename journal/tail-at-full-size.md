@@ -122,8 +122,21 @@ The builds alternated on an otherwise idle 32-core EPYC virtual machine. Cells l
 
 † The processors waited 1,220 s for the host in this run, against at most 11 s in the others. Its gap was 1,184 before the kill, and it timed out in the overload.
 
-Goodput in overload stays above 90% of the 35,000 that the nodes hold, **but is a fifth below the release's**, and a claim near capacity costs 13% more. The cause is not known.
-Three runs each of 6 s at 35,000/s show no step within these changes: `eea20bed` took 271, 264 and 252 µs, `3875e216` 238, 267 and 249, and six commits between them 224 to 287. The commits before `eea20bed` were not compared.
+Those two runs suggested that goodput in overload was a fifth below the release's, and that a claim near capacity cost 13% more. **A later comparison showed neither.**
+Seven commits ran in turn, three times, with `--duration 6s` on another idle machine of that kind, whose processors waited 1 s for the host in each round:
+
+| Commit | Receipts a second at 105,000 offered | CPU a claim at 35,000/s, µs |
+|---|---|---|
+| `3cee434d` | 45,246; 45,994; 40,504 | 243; 231; 253 |
+| `c2c4688d` | 42,819; 47,093; 48,128 | 227; 225; 249 |
+| `8206f273` | 46,297; 47,454; 53,777 | 235; 236; 226 |
+| `5669f751` | 43,573; 42,229; 51,651 | 262; 249; 231 |
+| `eea20bed` | 45,105; 47,589; 46,376 | 240; 253; 249 |
+| `51f0597c` | 45,586; 45,129; 43,239 | 262; 255; 267 |
+| `81e2eb93` | 48,550; 43,518; 49,196 | 255; 247; 234 |
+
+One commit's runs differ by up to a fifth, as much as the supposed loss. In CPU profiles of the first and the last commit under overload, no function outside the handlers' execution gained more than about 1% of the samples.
+The wrong guess was to read a cause into two runs.
 
 Not run again: the drain of two million payouts through kills, 300 nodes, a power loss on 15 machines, and the release at 100,000/s, at 150,000/s and through the region's loss.
 
