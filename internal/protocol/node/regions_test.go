@@ -183,7 +183,10 @@ func TestNoZoneIsRankedBelowProtocol4(t *testing.T) {
 
 func TestSessionReadIsForwardedWithinItsRegion(t *testing.T) {
 	t.Parallel()
-	c := startRegionCluster(t, 1, nil)
+	startRegionCluster(t, 1, nil).requireSessionReadsStayInRegionC()
+}
+
+func (c *regionCluster) requireSessionReadsStayInRegionC() {
 	var receivers []string
 	c.observeMessage = func(_, to group.NodeID, message network.Message) {
 		if message.Kind == network.KindRequest {
@@ -194,7 +197,7 @@ func TestSessionReadIsForwardedWithinItsRegion(t *testing.T) {
 		query := &wire.Query{Module: "empty", Handler: "read", Home: "account:home", SessionConsistency: true}
 		c.machines[id].requireSuccess(&wire.Request{Operation: &wire.Request_Query{Query: query}})
 	}
-	require.Equal(t, []string{"c"}, slices.Compact(receivers))
+	require.Equal(c.t, []string{"c"}, slices.Compact(receivers))
 }
 
 func TestDistanceAloneSendsNoSessionReadToTheLeader(t *testing.T) {
@@ -205,17 +208,7 @@ func TestDistanceAloneSendsNoSessionReadToTheLeader(t *testing.T) {
 		c.addedLinkDelay += 25 * time.Millisecond
 	}
 	c.scheduler.RunFor(3 * time.Second)
-	var receivers []string
-	c.observeMessage = func(_, to group.NodeID, message network.Message) {
-		if message.Kind == network.KindRequest {
-			receivers = append(receivers, getZone(to))
-		}
-	}
-	for _, id := range []group.NodeID{3, 6, 9} {
-		query := &wire.Query{Module: "empty", Handler: "read", Home: "account:home", SessionConsistency: true}
-		c.machines[id].requireSuccess(&wire.Request{Operation: &wire.Request_Query{Query: query}})
-	}
-	require.Equal(t, []string{"c"}, slices.Compact(receivers))
+	c.requireSessionReadsStayInRegionC()
 }
 
 func TestLeadersLeaveALossyRegion(t *testing.T) {
