@@ -112,7 +112,7 @@ func (d *Distances) estimateLatency(t *wire.Topology, zone string, zones []strin
 	for _, other := range zones {
 		if pair := [2]string{zone, other}; d.latest[pair] > 0 {
 			least := cmp.Or(d.least[pair], d.latest[pair])
-			clientSum, excesses = clientSum+least, append(excesses, d.latest[pair]-least)
+			clientSum, excesses = clientSum+least, append(excesses, max(d.latest[pair]-least, 0))
 		} else if other != zone {
 			excesses = append(excesses, 0)
 		}

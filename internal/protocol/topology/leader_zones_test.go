@@ -162,3 +162,20 @@ func TestReturningZoneMovesNoLeaderBetweenTheOthers(t *testing.T) {
 	_, byZone := c.countFirstNodes("")
 	require.Equal(t, map[string]int{zones[0]: 60}, byZone)
 }
+
+func TestLostZoneThatNoNodeMeasuresAnyMoreReordersNoOthers(t *testing.T) {
+	c, zones := newRegionCluster(t, 25, 45, 65)
+	c.runFor(rankSettleTime)
+	c.zones = NewZoneHistory(20 * testDeadRounds)
+	c.setZoneLiveness(zones[2], Silent)
+	c.planRounds(4 * testDeadRounds)
+	// Processes that start during the loss have no round trip to that zone.
+	clear(c.distances.reports)
+	for index, zone := range zones[:2] {
+		for _, id := range c.listZoneNodes(zone) {
+			c.distances.RecordReport(id, map[string]time.Duration{zones[1-index]: 25 * time.Millisecond})
+		}
+	}
+	c.runFor(2 * rankSettleTime)
+	require.Equal(t, zones[:1], ListLeaderZones(c.Topology))
+}
