@@ -1,10 +1,18 @@
-# Each leader keeps its next segment in memory (open)
+# Each leader kept its next segment in memory
 
 **Found by** a model developer, in the heap profile of one node with 1,024 partitions. A deployment put a module of 790 KB into each ledger, and the node held 440 MB of segments and 380 MB of their encodings.
 
-**Fixed part.** A process encodes and writes at most 64 MiB of segments at a time, in order of arrival. Those up to 64 KiB do not wait. `TestLargeSegmentsWaitForTheMemoryOfEarlierWrites` in `internal/process/ledger` covers it.
+**Cause.** An `Archiver` read its segment when it was due, and kept it through the wait for its release, a follower's write and every failed write.
 
-**Open part.** An `Archiver` reads its segment before that wait, and keeps it through failed writes. A reservation before the read was considered, and not built: a leader without a majority would hold
-its own indefinitely, a waiting leader would not report a stalled archive, and either would stop all payouts. The segment should instead be dropped after its mark is known, and read again for each write.
+**Fix.** An `Archiver` keeps only the segment's mark. The content is a copy in one queue of the node, which keeps the first 64 MiB, running writes included. Any other segment is read again when its turn has come.
 
-**Test.** `TestLeadersOfANodeShareABudgetForUnwrittenSegments` in `internal/process/ledger` is the expected failure.
+
+A plain reservation before the read was rejected earlier, for two reasons that the queue had to answer:
+
+- A leader without a majority would hold its memory indefinitely. So a position that has not asked to write for 2 s loses its copy.
+- A waiting leader would not report a stalled archive. So the wait counts toward `StallTimeout`, and the leader hands over.
+
+**Cost.** Beyond the budget, a segment is read twice, and once more after each failed write. A deposed leader whose copy was dropped, and whose successor has archived those entries, can no longer repeat
+its write, and may lead again before its node reaches the archive. It then hands over again after 5 s.
+
+**Test.** `TestLeadersOfANodeShareABudgetForUnwrittenSegments` in `internal/process/ledger` was the expected failure. It now also has leaders without a majority, an outage and its end.

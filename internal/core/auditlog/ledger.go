@@ -202,7 +202,10 @@ func (l *Ledger) readSegmentEntries(segment *Segment, lastIndex uint64) {
 // readSegmentLeaves drops the entries whose leaves do not fit.
 func (l *Ledger) readSegmentLeaves(segment *Segment) {
 	lastIndex := segment.Entries[len(segment.Entries)-1].Index
-	segment.Leaves = make([]byte, 0, min(l.metadata.Archive.BacklogBytes, maxSegmentEntryBytes)/2)
+	// A backlog of few leaves, such as that of a deployment, has little but entries.
+	const typicalLeafBytes = 256
+	leafCount := l.metadata.TreeSize - segment.FirstLeafIndex
+	segment.Leaves = make([]byte, 0, min(l.metadata.Archive.BacklogBytes/2, maxSegmentEntryBytes/2, 2*typicalLeafBytes*leafCount))
 	l.tree.ScanRuns(segment.FirstLeafIndex, func(run []byte, treeSize uint64) bool {
 		logIndex := audit.GetRunLogIndex(run)
 		if logIndex > lastIndex {

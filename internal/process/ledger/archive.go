@@ -16,8 +16,6 @@ import (
 	"strconv"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
@@ -44,12 +42,11 @@ type Archive struct {
 	// lastSegments maps a partition to the segmentLocation that this process wrote last. It only saves a listing.
 	lastSegments *sync.Map
 	limits       *readLimits
-	writingBytes *semaphore.Weighted
 }
 
 // NewArchive returns the Archive in store, which belongs to one cluster and its restored successors.
 func NewArchive(store *quorumstore.Store) *Archive {
-	return &Archive{store, &sync.Map{}, newReadLimits(store.IsSynchronous()), semaphore.NewWeighted(maxWritingBytes)}
+	return &Archive{store, &sync.Map{}, newReadLimits(store.IsSynchronous())}
 }
 
 // NewArchiveAt is NewArchive with one location.
@@ -95,7 +92,7 @@ type Lineage struct {
 // usePinned gives use an Archive whose calls all reach the same directories. It may call use again.
 func (a *Archive) usePinned(ctx context.Context, use func(*Archive) error) error {
 	return a.store.UsePinned(ctx, func(store *quorumstore.Store) error {
-		return use(&Archive{store, a.lastSegments, a.limits, a.writingBytes})
+		return use(&Archive{store, a.lastSegments, a.limits})
 	})
 }
 

@@ -58,11 +58,6 @@ func (a *Archive) AcceptGap(ctx context.Context, partition group.ID, lastIndex u
 // WriteSegment returns once the archive durably has segment, beside its predecessor, and every later restore must read it.
 // It writes nothing to a location that fails CheckEnd.
 func (a *Archive) WriteSegment(ctx context.Context, segment *auditlog.Segment, cluster *config.Cluster) error {
-	release, err := a.reserveWrite(ctx, segment)
-	if err != nil {
-		return err
-	}
-	defer release()
 	mark := segment.Mark
 	location := segmentLocation{
 		epochPrefix:  getEpochPrefix(segment.Partition, segment.Epochs[len(segment.Epochs)-1].Id),

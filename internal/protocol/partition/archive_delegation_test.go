@@ -34,14 +34,14 @@ func (a *replicaArchive) WriteSegment(ctx context.Context, segment *auditlog.Seg
 func newDelegatingCluster(t *testing.T, protocolVersion uint32) (c *gatedCluster, archives []*replicaArchive) {
 	c = newGatedCluster(t, protocolVersion)
 	for _, replica := range c.group.replicas {
-		own, archive := &replicaArchive{ArchiveClient: c.archive.Client}, *c.archive
+		own, archive := &replicaArchive{ArchiveClient: c.archive.Client}, c.newNodeArchive()
 		archive.Client, archive.MinDelegatedBytes, archives = own, 1, append(archives, own)
 		archive.RunTask = func(timeout time.Duration, task func(context.Context)) {
 			if !own.isSilent {
 				c.archive.RunTask(timeout, task)
 			}
 		}
-		replica.setArchive(&archive)
+		replica.setArchive(archive)
 		replica.archiving.ReplaceArchiver(nil)
 	}
 	c.group.status.CurrentNodes = c.group.status.Voters

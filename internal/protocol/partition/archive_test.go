@@ -206,3 +206,11 @@ func TestRetryContinuesTheSearchForACommandsHome(t *testing.T) {
 	}
 	require.Equal(t, receipt.AuditRoot, response.Receipt.GetAuditRoot(), response.Message)
 }
+
+// newNodeArchive returns the same archive as another node has it, with its own memory.
+func (c *archivedCluster) newNodeArchive() *checkpoint.Archive {
+	a := c.archive
+	return &checkpoint.Archive{
+		Client: a.Client, RunTask: a.RunTask, LocalLeafCount: a.LocalLeafCount, MaxBacklogBytes: a.MaxBacklogBytes, MinDelegatedBytes: a.MinDelegatedBytes,
+	}
+}

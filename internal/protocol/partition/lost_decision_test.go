@@ -93,11 +93,11 @@ func TestListingIsNotTrustedBeforeASlowArchiveHasShownTheLoss(t *testing.T) {
 	c.call(c.newCommand("add:a/1:a", "a/1"))
 	c.waitUntilStable()
 	// The matcher's own reads of the archive stay fast.
-	slowArchive := *c.archive
+	slowArchive := c.newNodeArchive()
 	slowArchive.RunTask = func(_ time.Duration, task func(context.Context)) {
 		c.Schedule(20*time.Second, func() { task(t.Context()) })
 	}
-	c.group.getLeader().setArchive(&slowArchive)
+	c.group.getLeader().setArchive(slowArchive)
 	c.loseHistory(entryCount)
 	c.RunFor(3 * time.Minute)
 	c.requireHoldCause(config.HoldCauseAcceptedLoss)

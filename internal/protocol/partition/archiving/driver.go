@@ -79,7 +79,7 @@ func (d *Driver) ReplaceArchiver(propose func(*corepb.Item)) {
 	d.isStalled.Store(false)
 	config := checkpoint.ArchiverConfig{
 		Archive: d.Archive, Frontier: d.Frontier, Cluster: d.Cluster, Loop: d.Loop, CheckRead: d.CheckRead,
-		Propose: propose, Logger: d.Logger.With("partition", d.ID),
+		Advance: d.UpdateArchive, Propose: propose, Logger: d.Logger.With("partition", d.ID),
 		ListFollowers: func() []group.NodeID {
 			return slices.DeleteFunc(slices.Clone(d.ListReplicas(d.ID)), func(node group.NodeID) bool {
 				return node == d.NodeID || !slices.Contains(d.Status.CurrentNodes, node)
@@ -95,7 +95,9 @@ func (d *Driver) ReplaceArchiver(propose func(*corepb.Item)) {
 // ReceiveSegmentMessage takes a leader's request to write a segment, or a follower's reply.
 func (d *Driver) ReceiveSegmentMessage(from group.NodeID, message *corepb.PeerMessage) {
 	if message.SegmentReply != nil {
-		d.Archiver.ReceiveSegmentReply(from, message.SegmentReply)
+		if d.Archiver.ReceiveSegmentReply(from, message.SegmentReply); !message.SegmentReply.IsWritten {
+			d.UpdateArchive()
+		}
 		return
 	}
 	// The message refers to a buffer of the transport.
@@ -125,6 +127,6 @@ func (d *Driver) UpdateArchive() {
 	case d.isLeaderless():
 		d.Archiver.AdvanceWithoutLeader(d.getTailMachine())
 	default:
-		d.Archiver.AdvanceAsFollower()
+		d.Archiver.AdvanceAsFollower(d.GetMachine())
 	}
 }

@@ -40,4 +40,6 @@ type Archive struct {
 	LocalLeafCount, MaxBacklogBytes uint64
 	// MinDelegatedBytes is the size from which a follower writes a leader's segment. With 0, none does.
 	MinDelegatedBytes uint64
+
+	memory segmentMemory
 }

@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"cmp"
-	"context"
 	"log/slog"
 	"time"
 
@@ -29,6 +28,7 @@ const (
 var (
 	stepArchiveSegment       = probe.NewStep("partition.archive_segment")
 	stepArchiveWithoutLeader = probe.NewStep("partition.archive_without_leader")
+	stepReadSegmentAgain     = probe.NewStep("partition.read_segment_again")
 	stepArchiveFailure       = probe.NewStep("partition.archive_write_failure")
 )
 
@@ -41,6 +41,8 @@ type ArchiverConfig struct {
 	Loop     loop.Loop
 	// CheckRead reports whether what a Machine has returned with readErr may be used.
 	CheckRead func(readErr error) bool
+	// Advance calls the Advance method that suits the replica's role.
+	Advance func()
 	// Propose queues item for the log. It is nil unless the replica leads.
 	Propose func(item *corepb.Item)
 	// ListFollowers returns the nodes of the other replicas that keep up with the log, and Send sends to the replica on one.
@@ -56,11 +58,13 @@ type Archiver struct {
 	// released is the last entry that is known to be released, and progress belongs to it.
 	released session.Position
 	progress core.ArchiveProgress
-	// segment has been read and not yet written, or is nil.
-	segment    *auditlog.Segment
-	isWriting  bool
-	isFailing  bool
-	delegation delegation
+	// segment identifies the one that has been chosen and not yet written, or is nil. reservation may have its content.
+	segment     *corepb.SegmentRequest
+	partition   group.ID
+	reservation segmentReservation
+	// isAttempted is true from the first try to write segment, even if that only waits for memory.
+	isAttempted, isWriting, isFailing bool
+	delegation                        delegation
 	// written is the mark of the last segment that this Archiver has written, or nil.
 	written        *corepb.ArchiveMark
 	publishedIndex uint64
@@ -79,8 +83,8 @@ func NewArchiver(configuration ArchiverConfig) *Archiver {
 // EndTerm follows the end of leadership.
 func (a *Archiver) EndTerm() {
 	a.config.Propose, a.probeEndTime = nil, a.config.Loop.GetElapsed()+probeDuration
-	if a.delegation = (delegation{}); !a.isWriting && !a.isFailing {
-		a.segment = nil // Its last entries may never commit.
+	if a.delegation = (delegation{}); !a.isAttempted {
+		a.dropSegment() // Its last entries may never commit.
 	}
 }
 
@@ -101,7 +105,7 @@ func (a *Archiver) RequestSegment(index uint64) { a.urgentIndex = max(a.urgentIn
 
 // IsStalled reports whether the current segment has exceeded StallTimeout.
 func (a *Archiver) IsStalled() bool {
-	return (a.isWriting || a.isFailing) && a.config.Loop.GetElapsed()-a.firstWriteTime >= StallTimeout
+	return a.isAttempted && a.config.Loop.GetElapsed()-a.firstWriteTime >= StallTimeout
 }
 
 func (a *Archiver) publishReleased() {
@@ -144,7 +148,7 @@ func (a *Archiver) AdvanceAsLeader(machine *core.Machine) {
 		a.adoptSegment(machine, segment, err)
 		a.delegation.isSuitable = a.segment != nil && a.isSuitableForFollower(segment, state.BacklogBytes)
 	}
-	a.startWrite()
+	a.startWrite(machine)
 }
 
 // AdvanceWithoutLeader archives the released entries that no replica has published. machine must have applied them.
@@ -159,17 +163,24 @@ func (a *Archiver) AdvanceWithoutLeader(machine *core.Machine) {
 	a.progress.ArchivedIndex = archivedIndex // A mark is proposed only after its write, so it holds even if it never commits.
 	a.publishReleased()
 	if a.progress.HasOutputCommit {
-		a.startWrite()
+		a.startWrite(machine)
 	}
 }
 
 // AdvanceAsFollower only repeats a failed write, so that IsStalled ends when the fault does.
-func (a *Archiver) AdvanceAsFollower() {
+func (a *Archiver) AdvanceAsFollower(machine *core.Machine) {
 	if a.progress.HasOutputCommit && a.config.Loop.GetElapsed() < a.probeEndTime {
-		a.startWrite()
+		a.startWrite(machine)
 	} else if !a.isWriting {
-		a.segment, a.isFailing = nil, false
+		a.dropSegment()
 	}
+}
+
+func (a *Archiver) dropSegment() {
+	if a.segment != nil {
+		a.config.Archive.memory.cancelReservation(&a.reservation)
+	}
+	a.segment, a.isAttempted, a.isFailing = nil, false, false
 }
 
 func (a *Archiver) adoptSegment(machine *core.Machine, segment *auditlog.Segment, readErr error) {
@@ -178,14 +189,18 @@ func (a *Archiver) adoptSegment(machine *core.Machine, segment *auditlog.Segment
 	}
 	segment.Mark.LocalLeafCount = a.config.Archive.LocalLeafCount
 	segment.FirstUnconfirmedEpoch = machine.GetChannels().FindFirstUnconfirmedEpoch()
-	a.segment = segment
+	a.partition, a.segment = segment.Partition, &corepb.SegmentRequest{
+		Epoch: segment.Epochs[len(segment.Epochs)-1].Id, Mark: segment.Mark,
+		FirstLeafIndex: segment.FirstLeafIndex, FirstUnconfirmedEpoch: segment.FirstUnconfirmedEpoch,
+	}
+	a.config.Archive.memory.keepSegment(&a.reservation, segment, a.config.Loop.GetElapsed())
 	a.schedule.recordSegment(a.config.Loop.GetElapsed())
 }
 
-func (a *Archiver) startWrite() {
-	segment, now := a.segment, a.config.Loop.GetElapsed()
+func (a *Archiver) startWrite(machine *core.Machine) {
+	archive, now := a.config.Archive, a.config.Loop.GetElapsed()
 	// A leader's segment may end with entries that are uncommitted, or on which it has diverged.
-	if segment == nil || a.isWriting || now < a.retryTime || a.released.Index < segment.Mark.LastIndex {
+	if a.segment == nil || a.isWriting || now < a.retryTime || a.released.Index < a.segment.Mark.LastIndex {
 		return
 	}
 	if a.delegation.follower != 0 && now >= a.delegation.deadline {
@@ -194,12 +209,27 @@ func (a *Archiver) startWrite() {
 	if a.delegation.follower != 0 || a.delegateWrite(now) {
 		return
 	}
-	if a.isWriting = true; !a.isFailing {
-		a.firstWriteTime = now
+	if !a.isAttempted {
+		a.isAttempted, a.firstWriteTime = true, now
 	}
-	archive, cluster, applyLoop := a.config.Archive, a.config.Cluster, a.config.Loop
-	archive.RunTask(archiveWriteTimeout, func(ctx context.Context) {
-		err := archive.Client.WriteSegment(ctx, segment, cluster)
+	segment, reservedBytes := archive.memory.reserveWrite(&a.reservation, now, func() { a.config.Loop.Post(a.config.Advance) })
+	if reservedBytes == 0 {
+		return
+	}
+	if segment == nil {
+		stepReadSegmentAgain.Record()
+		if segment = a.config.readRequestedSegment(machine, a.segment); segment == nil { // Another replica has archived it.
+			archive.memory.endWrite(reservedBytes)
+			a.dropSegment()
+			return
+		}
+	}
+	a.isWriting = true
+	applyLoop := a.config.Loop
+	archive.writeSegment(segment, reservedBytes, a.config.Cluster, func(err error) {
+		if err != nil {
+			archive.memory.keepSegment(&a.reservation, segment, applyLoop.GetElapsed())
+		}
 		applyLoop.Post(func() { a.finishWrite(err) })
 	})
 }
@@ -217,7 +247,8 @@ func (a *Archiver) finishWrite(err error) {
 		a.config.Logger.Info("writing to the archive again")
 	}
 	stepArchiveSegment.Record()
-	a.segment, a.written = nil, a.segment.Mark
+	a.written = a.segment.Mark
+	a.dropSegment()
 	a.publishReleased()
 	if a.config.Propose != nil {
 		a.config.Propose(&corepb.Item{Operation: &corepb.Item_ArchiveMark{ArchiveMark: a.written}})

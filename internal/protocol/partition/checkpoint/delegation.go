@@ -5,7 +5,6 @@ package checkpoint
 // a leader's writes applies from then on. A follower that archived on its own would need those rules a second time.
 
 import (
-	"context"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -49,7 +48,7 @@ func (a *Archiver) isSuitableForFollower(segment *auditlog.Segment, backlogBytes
 
 // delegateWrite reports whether it has sent the current segment's request to a follower.
 func (a *Archiver) delegateWrite(now time.Duration) bool {
-	d, segment := &a.delegation, a.segment
+	d := &a.delegation
 	isSuitable := d.isSuitable
 	// The rule is that of output commit, which also needs every node to run this release.
 	if d.isSuitable = false; !isSuitable || !a.progress.HasOutputCommit || now < d.resumeTime {
@@ -59,13 +58,10 @@ func (a *Archiver) delegateWrite(now time.Duration) bool {
 	if len(followers) == 0 {
 		return false
 	}
-	follower := followers[(int(segment.Partition)+d.failureCount)%len(followers)]
+	follower := followers[(int(a.partition)+d.failureCount)%len(followers)]
 	d.follower, d.deadline = follower, now+delegationTimeout
-	request := &corepb.SegmentRequest{
-		Epoch: segment.Epochs[len(segment.Epochs)-1].Id, Mark: segment.Mark,
-		FirstLeafIndex: segment.FirstLeafIndex, FirstUnconfirmedEpoch: segment.FirstUnconfirmedEpoch,
-	}
-	if !a.config.Send(follower, &corepb.PeerMessage{SegmentRequest: request}) {
+	a.config.Archive.memory.cancelReservation(&a.reservation)
+	if !a.config.Send(follower, &corepb.PeerMessage{SegmentRequest: a.segment}) {
 		a.abandonDelegation()
 	}
 	return d.follower != 0
@@ -78,14 +74,13 @@ func (a *Archiver) abandonDelegation() {
 }
 
 // ReceiveSegmentReply takes a follower's answer to the request for the current segment, and ignores any other.
+// After a refusal, the next AdvanceAsLeader writes the segment.
 func (a *Archiver) ReceiveSegmentReply(from group.NodeID, reply *corepb.SegmentReply) {
-	if a.delegation.follower != from || a.segment == nil || reply.Epoch != a.segment.Epochs[len(a.segment.Epochs)-1].Id ||
-		!proto.Equal(reply.Mark, a.segment.Mark) {
+	if a.delegation.follower != from || a.segment == nil || reply.Epoch != a.segment.Epoch || !proto.Equal(reply.Mark, a.segment.Mark) {
 		return
 	}
 	if !reply.IsWritten {
 		a.abandonDelegation()
-		a.startWrite()
 		return
 	}
 	a.delegation.follower = 0
@@ -125,16 +120,21 @@ func (w *DelegatedWriter) AdvanceWrite(machine *core.Machine, committed *core.Su
 	}
 	var segment *auditlog.Segment
 	if mayArchive && !w.isWriting && position.Epoch == request.Epoch {
-		segment = w.readSegment(machine, request)
+		segment = w.config.readRequestedSegment(machine, request)
 	}
-	if segment == nil {
+	archive, reservedBytes := w.config.Archive, 0
+	if segment != nil { // Without memory, the leader writes the segment itself.
+		reservation := &segmentReservation{byteCount: countSegmentBytes(segment)}
+		_, reservedBytes = archive.memory.reserveWrite(reservation, w.config.Loop.GetElapsed(), nil)
+		archive.memory.cancelReservation(reservation)
+	}
+	if reservedBytes == 0 {
 		sendReply(false)
 		return
 	}
 	w.isWriting = true
-	w.config.Archive.RunTask(archiveWriteTimeout, func(ctx context.Context) {
-		// The leader logs the cause if its own write fails too.
-		isWritten := w.config.Archive.Client.WriteSegment(ctx, segment, w.config.Cluster) == nil
+	archive.writeSegment(segment, reservedBytes, w.config.Cluster, func(err error) {
+		isWritten := err == nil // The leader logs the cause if its own write fails too.
 		w.config.Loop.Post(func() {
 			if w.isWriting = false; isWritten {
 				stepArchiveAsFollower.Record()
@@ -144,14 +144,14 @@ func (w *DelegatedWriter) AdvanceWrite(machine *core.Machine, committed *core.Su
 	})
 }
 
-// readSegment returns nil unless this replica has exactly the leader's segment. A majority has confirmed that one's root.
-func (w *DelegatedWriter) readSegment(machine *core.Machine, request *corepb.SegmentRequest) *auditlog.Segment {
+// readRequestedSegment returns nil unless this replica has exactly the segment of request. A majority has confirmed that one's root.
+func (c *ArchiverConfig) readRequestedSegment(machine *core.Machine, request *corepb.SegmentRequest) *auditlog.Segment {
 	mark, ledger := request.Mark, machine.GetLedger()
 	if ledger.GetArchiveState().ArchivedIndex > mark.AfterIndex {
 		return nil
 	}
 	segment, err := ledger.ReadSegmentAfter(&corepb.ArchiveMark{LastIndex: mark.AfterIndex, TreeSize: request.FirstLeafIndex}, mark.LastIndex)
-	if !w.config.CheckRead(machine.Err()) || err != nil {
+	if !c.CheckRead(machine.Err()) || err != nil {
 		return nil
 	}
 	segment.Mark.LocalLeafCount, segment.FirstUnconfirmedEpoch = mark.LocalLeafCount, request.FirstUnconfirmedEpoch
