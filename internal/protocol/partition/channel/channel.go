@@ -54,8 +54,8 @@ type peerChannel struct {
 	released channels.Summary
 	// Messages up to sentSequence have been sent to node.
 	sentSequence uint64
-	// acknowledgement is the newest batch from the peer, without its messages.
-	acknowledgement *corepb.ChannelBatch
+	// acknowledgement is nil until a batch has come from the peer.
+	acknowledgement *acknowledgement
 	// acknowledgementOrigin is that of the first batch that acknowledged as much.
 	acknowledgementOrigin batchOrigin
 	// progressTime is when the peer last acknowledged something, or the wait for that began.
@@ -80,8 +80,18 @@ type peerChannel struct {
 	peerPacing
 }
 
+// acknowledgement has the fields of a peer's newest batch that the log needs. A node keeps one for each pair of partitions.
+type acknowledgement struct {
+	senderEpoch, decidedReferenceVersion uint64
+	received                             *corepb.ChannelCursor
+	isMismatch                           bool
+}
+
 func (c *peerChannel) getAcknowledgedSequence() uint64 {
-	return c.acknowledgement.GetReceived().GetSequence()
+	if c.acknowledgement == nil {
+		return 0
+	}
+	return c.acknowledgement.received.GetSequence()
 }
 
 // Config holds the dependencies of a Table.
@@ -314,7 +324,7 @@ func (t *Table) tickChannel(channel *peerChannel, now time.Duration, timeouts ch
 	state := &channel.released
 	unacknowledged := t.getSendLimit(channel) > channel.getAcknowledgedSequence()
 	// A halted partition keeps telling its peer, until the peer has halted too.
-	awaitsProgress := unacknowledged || state.Mismatch && !channel.acknowledgement.GetMismatch()
+	awaitsProgress := unacknowledged || state.Mismatch && (channel.acknowledgement == nil || !channel.acknowledgement.isMismatch)
 	// A peer's confirmation is of no use until this partition has compared all its channels.
 	awaitsStage := !state.Mismatch && (state.Stage == channels.StageUncompared || state.Stage == channels.StageCompared && t.released.AllChannelsAgree)
 	isWaiting = awaitsProgress || awaitsStage || !channel.verified
@@ -424,9 +434,9 @@ func (t *Table) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelBa
 		if batch.Received.GetSequence() > acknowledged || channel.acknowledgement == nil {
 			channel.acknowledgementOrigin.copyFromBatch(batch)
 		}
-		channel.acknowledgement = &corepb.ChannelBatch{
-			Sender: batch.Sender, SenderEpoch: batch.SenderEpoch, Received: batch.Received.CloneVT(), Mismatch: batch.Mismatch,
-			DecidedReferenceVersion: batch.DecidedReferenceVersion,
+		channel.acknowledgement = &acknowledgement{
+			senderEpoch: batch.SenderEpoch, received: batch.Received.CloneVT(), isMismatch: batch.Mismatch,
+			decidedReferenceVersion: batch.DecidedReferenceVersion,
 		}
 	}
 }

@@ -36,6 +36,10 @@ func (t *Table) getOrigin() *batchOrigin {
 
 // copyAcknowledgement returns the acknowledgement, with its origin, for the log.
 func (c *peerChannel) copyAcknowledgement() *corepb.ChannelBatch {
-	c.acknowledgementOrigin.addToBatch(c.acknowledgement)
-	return c.acknowledgement.CloneVT()
+	a := c.acknowledgement
+	batch := &corepb.ChannelBatch{
+		Sender: uint32(c.peer), SenderEpoch: a.senderEpoch, Received: a.received, Mismatch: a.isMismatch, DecidedReferenceVersion: a.decidedReferenceVersion,
+	}
+	c.acknowledgementOrigin.addToBatch(batch)
+	return batch.CloneVT()
 }
