@@ -12,7 +12,7 @@ Budgets were for each partition, so input within every limit ended a node that h
 | [Large entries](bugs/burst_of_large_writes_exhausts_memory.md), with their [results](bugs/retries_of_large_results_exhaust_memory.md) | Four at a time, and 128 medium ones | Wait |
 | [Bodies of intents](bugs/gateway_outage_exhausts_memory.md) | 128 MiB | Stay on disk |
 | [Undo windows, parallel reads and tails](bugs/memory_kept_for_each_group.md) | 64 MiB each | Read again |
-| [Writes of segments](bugs/segments_wait_in_memory.md) | 64 MiB | Wait |
+| [Unwritten segments](bugs/segments_wait_in_memory.md) | 64 MiB | Read again |
 | [A restore's entries](bugs/restore_memory_unbounded.md) | 128 MiB | Read again |
 
 2. **The sum is enforced on the process.** With the caches and the server's budgets, these bounds add up to over 3 GiB. Package `memorybudget` samples the process every 100 ms.
@@ -46,6 +46,5 @@ The first guess for the burst, that waiting groups keep their rows, was only hal
 ## Still open
 
 - The peak with a full row cache, above.
-- [Segments that wait for the archive](bugs/segments_wait_in_memory.md).
 - Admission learns what requests write only from [earlier ones](bugs/large_writes_time_out.md), so it admits a simultaneous burst. The node with 256 partitions accepted the whole burst, and was still writing it after 100 s, at 150 MB a second. It refused other commands meanwhile.
 - A checkpoint still reads up to 256 MiB of deleted ranges on the shared commit loop. That costs time and, beyond it, the state hash, but no memory.

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"time"
 	"unsafe"
@@ -47,7 +48,10 @@ func startHugeHeap(ctx context.Context) {
 	go collapseMappings(ctx, addressRange{address, address + maxHeapBytes})
 	go func() {
 		populatePages(initialHugeHeapBytes, 0)
-		watchLiveHeap(ctx, func(liveBytes uint64) { populatePages(liveBytes+garbageBytes*5/4, growthPauseFactor) })
+		watchLiveHeap(ctx, func(liveBytes uint64) {
+			// The runtime keeps the heap below its limit, so pages beyond that would only be resident.
+			populatePages(min(liveBytes+garbageBytes*5/4, uint64(debug.SetMemoryLimit(-1))/8*7), growthPauseFactor)
+		})
 	}()
 }
 

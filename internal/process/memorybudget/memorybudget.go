@@ -84,8 +84,13 @@ func enforceBudget(ctx context.Context, store *storage.Store, cacheScale int) {
 	const minChangeBytes = 16 << 20 // A change of the limit stops the world.
 	budgetBytes, currentLimitBytes := baseBudgetBytes+int64(cacheScale-1)*scaledCacheBytes, int64(0)
 	defer debug.SetMemoryLimit(math.MaxInt64)
+	var usage memoryUsage
 	for ticks := time.Tick(sampleInterval); ; {
-		runtimeLimitBytes, rowLimitBytes := sampleMemory(store).divideBudget(budgetBytes)
+		previous := usage
+		if usage = sampleMemory(store); usage.liveBytes == previous.liveBytes {
+			usage.rowBytes = previous.rowBytes // Only a collection measures the live heap.
+		}
+		runtimeLimitBytes, rowLimitBytes := usage.divideBudget(budgetBytes)
 		if store.LimitRowCache(rowLimitBytes); max(runtimeLimitBytes-currentLimitBytes, currentLimitBytes-runtimeLimitBytes) >= minChangeBytes {
 			debug.SetMemoryLimit(runtimeLimitBytes)
 			currentLimitBytes = runtimeLimitBytes

@@ -14,6 +14,9 @@ import (
 // maxRelocationBytes bounds the log that one group copies in one record, before formatWithStagedEntries.
 const maxRelocationBytes = 128 << 20
 
+// All groups are asked at once. None copies while maxUnsyncedSteps times Limits.RelocationStepBytes of the log wait for the disk.
+const maxUnsyncedSteps = 8
+
 var (
 	stepRelocateLog  = probe.NewStep("storage.relocate_log")
 	stepStageEntries = probe.NewStep("storage.stage_entries")
@@ -23,6 +26,9 @@ var (
 // waits until the excess is twice the copy, so that copying stays proportional to the space that it frees.
 func (l *Log) relocateEntries(excessBytes uint64) (isRelocated bool) {
 	remainingBytes, stepBytes := 0, uint64(l.store.limits.RelocationStepBytes)
+	if l.store.wal.CountUnsyncedBytes() >= maxUnsyncedSteps*stepBytes {
+		return false
+	}
 	for _, slot := range l.slots[len(l.staged):] {
 		if remainingBytes += slot.size; len(l.staged) == 0 && uint64(remainingBytes) > excessBytes/2 {
 			return false

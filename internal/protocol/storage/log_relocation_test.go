@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
 )
 
 func requireLogEntries(t *testing.T, log *Log, expected []*raftpb.Entry) {
@@ -147,4 +149,29 @@ func TestResetAbandonsARunningRelocation(t *testing.T) {
 	require.Empty(t, log.staged, "the copies of the dropped entries would be adopted")
 	f.appendEntries(log, 1, 600)
 	require.EqualValues(t, 101, log.getLastIndex())
+}
+
+func TestRelocationsOfManyGroupsDoNotOutrunTheDisk(t *testing.T) {
+	const groupCount, entryBytes = 100, 1000
+	f := newSimulatedFixture(t, 1)
+	f.limits.LogBytes, f.limits.RelocationStepBytes = 1<<20, 2*entryBytes
+	f.openStore()
+	f.store.EnableStagedEntries()
+	var logs []*Log
+	for id := range group.ID(groupCount) {
+		log, _ := f.openGroup(id)
+		f.appendEntries(log, 1, entryBytes)
+		logs = append(logs, log)
+	}
+	walPosition := f.store.wal.GetSyncedEnd()
+	require.True(t, f.scheduler.RunUntil(time.Minute, func() bool {
+		releasedCount := 0
+		for _, log := range logs {
+			if log.hasReleased(walPosition) || log.releaseRecords(walPosition, 1<<20) {
+				releasedCount++
+			}
+		}
+		require.Less(t, f.store.wal.CountUnsyncedBytes(), uint64(groupCount*entryBytes/4))
+		return releasedCount == groupCount
+	}))
 }

@@ -92,3 +92,29 @@ func TestLowerLimitShrinksTheCacheOfAnIdleGroup(t *testing.T) {
 	require.LessOrEqual(t, f.store.GetRowBytes(), int64(400<<10))
 	require.Len(t, state.Get([]byte("rmember0\x00")), 1000)
 }
+
+func TestShortageEvictsRowsThatWereReadOrWaitBehindACheckpoint(t *testing.T) {
+	const rowCount, limitBytes = 700, 256 << 10
+	f := newSimulatedFixture(t, 1)
+	f.limits.ReadCacheBytes, f.limits.DirtyInterval = 1<<20, time.Hour
+	f.openStore()
+	_, state := f.openGroup(0)
+	for index := range rowCount {
+		state.Set(fmt.Appendf(nil, "rmember%d\x00", index), make([]byte, 1000))
+	}
+	state.FinishEntry(Position{Index: 1, Term: 1})
+	f.waitForCallback(state.Flush)
+	for index := range rowCount {
+		require.Len(t, state.Get(fmt.Appendf(nil, "rmember%d\x00", index)), 1000)
+	}
+	state.Set([]byte("rmember0\x00"), []byte("changed"))
+	state.FinishEntry(Position{Index: 2, Term: 1})
+	require.True(t, state.freezeDirty()) // No loop is asked to write it, as if the commit loop were behind.
+	require.Greater(t, f.store.GetRowBytes(), int64(rowCount*1000))
+	f.store.LimitRowCache(limitBytes)
+	f.scheduler.RunFor(maintenanceInterval + time.Millisecond)
+	require.LessOrEqual(t, f.store.GetRowBytes(), int64(limitBytes+f.limits.ReadCacheBytes/shortageDivisor))
+	require.Equal(t, "changed", string(state.Get([]byte("rmember0\x00"))))
+	f.store.LimitRowCache(limitBytes)
+	require.False(t, f.store.rowBudget.HasShortage())
+}

@@ -107,7 +107,7 @@ func (s *State) FinishEntry(position Position) {
 
 // releaseMemory ends a written checkpoint, evicts rows and replaces a full filter.
 func (s *State) releaseMemory() {
-	if s.releaseFrozen(); s.rows.IsEvictionDue() {
+	if s.releaseCheckpoint(); s.rows.IsEvictionDue() {
 		s.rows.EvictRows()
 	}
 	s.filter.maintainFilter()
@@ -125,7 +125,7 @@ func (s *State) isCheckpointDue() bool {
 	if size-s.reportedDirtyBytes <= limits.DirtyBytes/reportsPerCheckpoint {
 		return false
 	}
-	return s.reportDirtyBytes() >= limits.NodeDirtyBytes && size >= limits.NodeDirtyBytes/len(s.store.listGroups()) && isAmortized
+	return s.reportDirtyBytes() >= s.store.getNodeDirtyBytes() && size >= s.store.getNodeDirtyBytes()/len(s.store.listGroups()) && isAmortized
 }
 
 // countDirtyBytes returns the size of the committed writes that no checkpoint has.
@@ -187,7 +187,7 @@ func (s *State) isCommitLoopBehind() bool {
 	if s.frozen != nil {
 		otherBytes -= int64(s.frozen.rows.CountBytes())
 	}
-	return otherBytes >= int64(s.store.limits.NodeDirtyBytes)
+	return otherBytes >= int64(s.store.getNodeDirtyBytes())
 }
 
 // setFrozen replaces the running checkpoint, and its part of Store.frozenBytes. next may be nil.

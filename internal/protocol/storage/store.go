@@ -89,6 +89,8 @@ type Store struct {
 	evictedBytes int64
 	// filterBytes, dirtyBytes and frozenBytes are sums over all groups.
 	filterBytes, dirtyBytes, frozenBytes atomic.Int64
+	// dirtyReductionBytes is what LimitRowCache takes from Limits.NodeDirtyBytes.
+	dirtyReductionBytes atomic.Int64
 	// rewoundCount counts the open Snapshots that read a confirmed checkpoint.
 	groupCount, rewoundCount           atomic.Int64
 	engineReadCount, hashMismatchCount atomic.Uint64

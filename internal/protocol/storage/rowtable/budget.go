@@ -23,7 +23,9 @@ type Budget struct {
 	// limitBytes is at most maxLimitBytes.
 	limitBytes    atomic.Int64
 	maxLimitBytes int64
-	chunkBytes    int
+	// isShort is the last argument of SetShortage.
+	isShort    atomic.Bool
+	chunkBytes int
 	// allocatedBytes counts all chunks that each queue has ever allocated.
 	allocatedBytes [queueCount]atomic.Int64
 	// These are the sums of the Tables' arenaSizes.
@@ -42,10 +44,16 @@ func NewBudget(limitBytes int) *Budget {
 	return b
 }
 
-// SetLimitBytes changes the size of b, between a quarter of its initial size and all of it.
+// SetLimitBytes changes the size of b, between an eighth of its initial size and all of it.
 func (b *Budget) SetLimitBytes(limitBytes int64) {
-	b.limitBytes.Store(min(max(limitBytes, b.maxLimitBytes/4), b.maxLimitBytes))
+	b.limitBytes.Store(min(max(limitBytes, b.maxLimitBytes/8), b.maxLimitBytes))
 }
+
+// SetShortage decides whether the rows of an expired chunk are evicted even if they were read since their last move.
+func (b *Budget) SetShortage(isShort bool) { b.isShort.Store(isShort) }
+
+// HasShortage returns the last argument of SetShortage.
+func (b *Budget) HasShortage() bool { return b.isShort.Load() }
 
 // GetHeldBytes returns the memory of all Tables, as of their last evictions.
 func (b *Budget) GetHeldBytes() int64 { return b.heldBytes.Load() + b.indexBytes.Load() }

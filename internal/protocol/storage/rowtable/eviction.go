@@ -69,7 +69,8 @@ func (t *Table) shouldEvictChunk(id queueID) bool {
 
 // evictOldestChunk returns the number of its rows.
 func (t *Table) evictOldestChunk(id queueID) int {
-	isFull := t.arena.budget.isFull() && t.arena.isOldestChunkExpired(id)
+	isExpired := t.arena.isOldestChunkExpired(id)
+	isFull, mayKeepRows := isExpired && t.arena.budget.isFull(), id == hotQueue && (!isExpired || !t.arena.budget.HasShortage())
 	oldest, buffer := t.arena.takeOldestChunk(id), hashBufferPool.Get().(*[]uint64)
 	defer hashBufferPool.Put(buffer)
 	hashes := (*buffer)[:0]
@@ -86,7 +87,7 @@ func (t *Table) evictOldestChunk(id queueID) int {
 		r := t.arena.getRow(address)
 		offset += r.getSize()
 		found, position := t.index.findSlot(hash, address)
-		isKept := id == hotQueue && (!isFull && r.valueLength > 0 || r.isReferenced && keepableBytes > 0)
+		isKept := mayKeepRows && (!isFull && r.valueLength > 0 || r.isReferenced && keepableBytes > 0)
 		switch {
 		case found == nil:
 		case isKept || r.sequence >= t.dirty.firstSequence:

@@ -104,6 +104,19 @@ func (s *Store) beginFlush() {
 	}
 }
 
+// ShrinkMemtables is the maintenance of FinishEntry for a group that may be idle, and like that may undo the uncommitted entries of the Rows.
+func (s *Store) ShrinkMemtables() {
+	if s.reportedBytes >= s.directory.limits.MinFlushBytes {
+		s.maintainStreams()
+		s.reportSize()
+	}
+}
+
+// IsAboveHalfOfBudget reports whether the node's memtables have half of their budget.
+func (d *Directory) IsAboveHalfOfBudget() bool {
+	return d.memtableBytes.Load() > int64(d.limits.NodeMemtableBytes/2)
+}
+
 // IsFarAboveBudget reports whether the node's memtables have twice their budget. Store.ReleaseMemory may then free some.
 func (d *Directory) IsFarAboveBudget() bool {
 	return d.memtableBytes.Load() > 2*int64(d.limits.NodeMemtableBytes)

@@ -228,6 +228,13 @@ func (w *WAL) ConfirmTail() {
 // GetSyncedEnd returns the position below which everything is durable.
 func (w *WAL) GetSyncedEnd() uint64 { return w.synced.Load() }
 
+// CountUnsyncedBytes returns how much of the log exists only in memory.
+func (w *WAL) CountUnsyncedBytes() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.end - min(w.synced.Load(), w.end)
+}
+
 // GetWriteDelay returns how long the oldest unsynced frame has waited.
 func (w *WAL) GetWriteDelay() time.Duration {
 	w.mutex.Lock()
