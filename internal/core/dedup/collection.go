@@ -22,6 +22,10 @@ const (
 	minCollectionNanos      = 1000 * state.NanosPerMillisecond
 	// A checkpoint reads the records that it deletes, so version.FrequentCollection gives each only those of its own time.
 	maxCollectionNanos = 5000 * state.NanosPerMillisecond
+	// More than maxBacklogNanos of expired records, as after a decrease of the retention, are deleted in steps, one in each backlogStepNanos
+	// of log time. A step takes what an entry may count, and at least minCollectionNanos, so that the backlog shrinks under any load.
+	maxBacklogNanos  = 3 * maxCollectionNanos
+	backlogStepNanos = 100 * state.NanosPerMillisecond
 	// An entry counts several times the records that a full one adds, so that a collection ends before the next is due.
 	maxCountedRecordsPerEntry = 1024
 	maxCountedBytesPerEntry   = 4 << 20
@@ -38,14 +42,32 @@ func GetCollectionIntervalNanos(retentionNanos int64) int64 {
 func (d *Table) HasDedupRecords() bool { return d.metadata.DedupRecordCount > 0 }
 
 // IsCollectingDedupRecords reports whether a collection has begun that needs further entries.
-func (d *Table) IsCollectingDedupRecords() bool { return d.metadata.DedupCollection != nil }
+func (d *Table) IsCollectingDedupRecords() bool {
+	return d.metadata.DedupCollection != nil || d.hasBacklog()
+}
+
+func (d *Table) hasBacklog() bool {
+	metadata := d.metadata
+	return metadata.FloorUnixNanos-metadata.CollectedUnixNanos > maxBacklogNanos && d.HasDedupRecords() &&
+		version.BoundedRangeDeletions.AppliesAt(metadata.Version)
+}
+
+// findStepEnd returns the time up to which the current entry deletes a backlog.
+func (d *Table) findStepEnd() int64 {
+	metadata := d.metadata
+	_, nextKey := d.countDedupRecords(makeDedupBound(metadata.CollectedUnixNanos), makeDedupBound(metadata.FloorUnixNanos))
+	if nextKey == nil {
+		return metadata.FloorUnixNanos
+	}
+	return max(state.GetIDMillis(nextKey[1:])*state.NanosPerMillisecond, metadata.CollectedUnixNanos+minCollectionNanos)
+}
 
 func makeDedupBound(unixNanos int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{state.DedupPrefix}, uint64(unixNanos/state.NanosPerMillisecond)<<16)
 }
 
 // collectDedupRecords continues the current collection, or begins one that is due.
-func (d *Table) collectDedupRecords(retentionNanos int64) {
+func (d *Table) collectDedupRecords(elapsedNanos, retentionNanos int64) {
 	metadata := d.metadata
 	hasPeriods := version.DedupPeriods.AppliesAt(metadata.Version)
 	if hasPeriods && metadata.NewestDedupUnixNanos == 0 {
@@ -61,8 +83,14 @@ func (d *Table) collectDedupRecords(retentionNanos int64) {
 		if metadata.FloorUnixNanos-metadata.CollectedUnixNanos < intervalNanos {
 			return
 		}
+		if d.hasBacklog() {
+			if elapsedNanos > metadata.LogUnixNanos%backlogStepNanos {
+				d.collectPeriods(d.findStepEnd(), roundingNanos)
+			}
+			return
+		}
 		if hasPeriods {
-			d.collectPeriods(roundingNanos)
+			d.collectPeriods(metadata.FloorUnixNanos, roundingNanos)
 			return
 		}
 		collection = &corepb.DedupCollection{
@@ -94,10 +122,10 @@ func makePeriodKey(unixNanos int64) []byte {
 }
 
 // collectPeriods adds the new records to their period, which ends at a multiple of roundingNanos.
-// It deletes the records and the periods below the floor.
-func (d *Table) collectPeriods(roundingNanos int64) {
+// It deletes the records and the periods below endUnixNanos.
+func (d *Table) collectPeriods(endUnixNanos, roundingNanos int64) {
 	metadata := d.metadata
-	startUnixNanos, endUnixNanos := metadata.CollectedUnixNanos, metadata.FloorUnixNanos
+	startUnixNanos := metadata.CollectedUnixNanos
 	if metadata.CollectedUnixNanos = endUnixNanos; metadata.DedupRecordCount == 0 {
 		return
 	}

@@ -203,7 +203,7 @@ func (d *Table) AdvanceFloor(elapsedNanos, retentionNanos int64) {
 		metadata.CollectedUnixNanos = metadata.FloorUnixNanos
 	}
 	metadata.FloorUnixNanos = max(metadata.FloorUnixNanos, min(target, metadata.FloorUnixNanos+elapsedNanos))
-	d.collectDedupRecords(retentionNanos)
+	d.collectDedupRecords(elapsedNanos, retentionNanos)
 }
 
 // GetFenceUnixNanos returns the time before which new command IDs are too old.

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/rowindex"
 )
 
@@ -67,6 +68,43 @@ func (b *candidateBatch) tryAdd(position, rowKey []byte) bool {
 		return false
 	}
 	b.candidates = append(b.candidates, candidate{bytes.Clone(position), bytes.Clone(rowKey)})
+	return true
+}
+
+// maxDeletedMarkerBytes bounds the keys that one entry deletes for a finished run. The next checkpoint reads them all.
+const maxDeletedMarkerBytes = 128 << 10
+
+// deleteMarkers takes one step for a finished run, and reports whether none is left.
+func (r *Run) deleteMarkers() (isLastStep bool) {
+	progress := r.progress
+	if !r.hasIndex() || !version.BoundedRangeDeletions.AppliesAt(r.base.Metadata.Version) {
+		return true
+	}
+	if progress.Phase != corepb.JobPhase_JOB_PHASE_SELECTED { // The run is cancelled.
+		progress.Phase, progress.Cursor = corepb.JobPhase_JOB_PHASE_SELECTED, nil
+	}
+	// The cursor is now a store key, which passes both kinds in ascending order.
+	byteCount := 0
+	for _, kind := range []byte{movedKind, selectedKind} {
+		prefix := makeRunKey(kind, progress.Directive.Serial, nil)
+		start, end := slices.MaxFunc([][]byte{prefix, progress.Cursor}, bytes.Compare), kv.GetPrefixEnd(prefix)
+		if bytes.Compare(start, end) >= 0 {
+			continue
+		}
+		r.base.Store.Scan(start, end, func(key, _ []byte) bool {
+			if byteCount += len(key); byteCount > maxDeletedMarkerBytes {
+				end = bytes.Clone(key)
+			}
+			return byteCount <= maxDeletedMarkerBytes
+		})
+		if byteCount > 0 {
+			r.base.Store.DeleteRange(start, end)
+		}
+		if byteCount > maxDeletedMarkerBytes {
+			progress.Cursor, r.isChanged = end, true
+			return false
+		}
+	}
 	return true
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/rowindex"
 )
 
@@ -217,7 +218,9 @@ func (t *Runs) ReportProgress() {
 	for _, run := range slices.Clone(t.list) {
 		switch progress := run.progress; {
 		case run.isFinished():
-			t.finishRun(run)
+			if run.deleteMarkers() {
+				t.finishRun(run)
+			}
 		case run.canConfirmPause():
 			progress.PausedRevision = progress.Directive.Revision
 			run.sendReport(&corepb.JobReport{PausedRevision: progress.PausedRevision})
@@ -250,7 +253,7 @@ func (t *Runs) finishRun(run *Run) {
 	t.base.Store.Delete(makeRunKey(startKind, serial, nil))
 	t.base.Store.Delete(makeRunKey(progressKind, serial, nil))
 	run.replaceBatch(nil)
-	if run.hasIndex() {
+	if run.hasIndex() && !version.BoundedRangeDeletions.AppliesAt(t.base.Metadata.Version) {
 		t.deleteRunKeys(selectedKind, serial)
 		t.deleteRunKeys(movedKind, serial)
 	}
