@@ -35,3 +35,9 @@ its successor stopped. A replica that ran such an ID would break P2 in just the 
 | The client sends nothing after 300 ms of silence | Not built. It would cut the last 0.8 s to about 0.3 s. |
 
 A command that was written to a connection before its node was known to be dead is in doubt for good. Only its sender can know that a command never left.
+
+## Is the sentence about 0.8 s a weaker promise?
+
+No. `3cee434d` promised `too_old` for the commands "in flight that had not committed, and any other whose ID is older" than the fence, and a renewal only "while every attempt was definitely refused".
+A command that is written to a silent connection is in flight, has not committed, and is never refused, so that text already ended it as `too_old`. That release has the same silence timeout, and the same
+rule for `IDStore`. The two added clauses only name cases of the earlier sentence.

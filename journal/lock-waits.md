@@ -24,7 +24,7 @@ batch priority, and only the first two refused. That gave [starved timers](bugs/
 | **One for each entity or route, the oldest** | Chosen. A backlog counts as one more client. The send stays in its queue, so discards, limits and listings need no change. |
 
 A refusal for a lock that is not stalled has a retry delay, so [the clients give up](overload-timeout.md) as for any excess load. A remote partition says so in its outcome (protocol 5).
-One for a full route has none: a route also fills in the first 250 ms of a failover.
+One for a full route has it [only while the route makes progress](bugs/full_route_is_not_excess_load.md): a route also fills in the first 250 ms of a failover.
 
 ## Results
 

@@ -44,6 +44,7 @@ func (c *testCluster) countReceipts(items []*corepb.Item) (receiptCount int) {
 			receiptCount++
 		} else {
 			require.Equal(c.t, wire.Code_CODE_OVERLOADED, result.Code)
+			require.True(c.t, result.IsAtCapacity || result.IsPeerAtCapacity)
 		}
 	}
 	return receiptCount

@@ -7,7 +7,9 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/holds"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // IsEntryBudgetSpent reports whether the last entry has spent its budget for requests or for messages.
@@ -29,7 +31,11 @@ func (co *coordinator) findOverload() *wire.Rejection {
 		return &wire.Rejection{Message: fmt.Sprintf(
 			"the ledger of partition %d that waits for the archive has reached archive.max_backlog_bytes", co.partition)}
 	case budget.IsSpent(state.WorkMessages):
-		return &wire.Rejection{Message: co.refuseOverBudget().Message}
+		overload := &wire.Rejection{Message: co.refuseOverBudget().Message}
+		if version.MarkedPeerOverload.AppliesAt(co.metadata.Version) {
+			overload.Code = runner.ExcessLoadCode
+		}
+		return overload
 	}
 	return nil
 }

@@ -20,6 +20,8 @@ func (m busyMemory) AcquirePermit() error { return m.waitForPermit() }
 
 func (busyMemory) RecordLargeRun() {}
 
+func (busyMemory) RecordRun(string, string, int) {}
+
 func (busyMemory) ChargeOutput(int) {}
 
 func TestWaitForMemoryKeepsNoWritesAndChangesNoResult(t *testing.T) {

@@ -16,6 +16,8 @@ type Memory interface {
 	AcquirePermit() error
 	// RecordLargeRun follows each run whose writes exceed largeRunBytes.
 	RecordLargeRun()
+	// RecordRun follows each run of a command, with the size of its writes and its result.
+	RecordRun(module, handler string, byteCount int)
 	// ChargeOutput counts byteCount like a write of the entry, and so may wait for a permit.
 	ChargeOutput(byteCount int)
 }
@@ -24,7 +26,10 @@ type Memory interface {
 // the wait. Waiting inside the run would occupy an instance of the module, which the holders of the permits need.
 func (r *Runner) RunHandler(c *Call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
 	outcome, space := r.invokeHandler(c, fetched, unixNanos, seed), r.workspace
-	if space.writtenBytes <= largeRunBytes || r.Memory == nil || c.IsQuery() {
+	if r.Memory == nil || c.IsQuery() {
+		return outcome
+	}
+	if r.Memory.RecordRun(c.Command.GetModule(), c.Command.GetHandler(), space.writtenBytes+len(outcome.Result)); space.writtenBytes <= largeRunBytes {
 		return outcome
 	}
 	if r.Memory.RecordLargeRun(); r.Memory.TryAcquirePermit() {

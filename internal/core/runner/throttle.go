@@ -249,10 +249,15 @@ func (r *Runner) chargeEntryRun(throttle runThrottle, c *Call, outcome *corepb.O
 	}
 }
 
+// ExcessLoadCode is the code of an overload that fewer requests would have avoided.
+const ExcessLoadCode = "excess_load"
+
 // RefuseThrottled returns the refusal for overload or, if that is nil, for the throttle of c.
 func RefuseThrottled(c *Call, overload *wire.Rejection) state.Result {
 	if overload != nil {
-		return state.NewRefusal(wire.Code_CODE_OVERLOADED, "%s", overload.Message)
+		refusal := state.NewRefusal(wire.Code_CODE_OVERLOADED, "%s", overload.Message)
+		refusal.IsPeerAtCapacity = overload.Code == ExcessLoadCode
+		return refusal
 	}
 	stepThrottleRun.Record()
 	return state.NewRefusal(wire.Code_CODE_OVERLOADED,

@@ -36,6 +36,8 @@ type Result struct {
 	IsLockBusy, IsLockStalled bool
 	// IsAtCapacity marks a refusal that fewer requests to this partition would have avoided.
 	IsAtCapacity bool
+	// IsPeerAtCapacity is the same for another partition of the route.
+	IsPeerAtCapacity bool
 	// FullRoute identifies the route of a refusal whose only cause is that route's limit of attempts.
 	FullRoute string
 	// SendFailure is why the run of a sent command has not committed.

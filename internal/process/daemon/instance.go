@@ -34,6 +34,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/executor/httpgateway"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/replica/health"
 	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
@@ -205,7 +206,7 @@ func (i *instance) startNode() error {
 	}
 	created := make(chan struct{})
 	nodeConfig := node.Config{
-		ID: i.config.ID, Cluster: &i.config.Cluster, Runtime: i.runtime, Network: i.transport, Store: i.store,
+		ID: i.config.ID, Cluster: &i.config.Cluster, Runtime: i.runtime, Network: i.transport, Store: i.store, Outputs: &flow.OutputWindow{},
 		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger, ProcessorCount: runtime.GOMAXPROCS(0),
 		SetPeers: func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
 		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,

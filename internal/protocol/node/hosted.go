@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/control"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 	"github.com/nivara-health/quorate/internal/protocol/partition"
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
@@ -57,20 +58,27 @@ func (n *Node) createGroup(entry *directory.Entry, isFounder bool) *directory.Ho
 	return hosted
 }
 
+// entryMemory implements runner.Memory.
+type entryMemory struct {
+	*storage.MemoryCharge
+	*flow.OutputWindow
+}
+
 func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.State, owner *replica.Replica) *partition.Partition {
 	var store kv.Store = state.GetOverlay()
 	if n.config.WrapState != nil {
 		store = n.config.WrapState(id, store)
 	}
+	outputs := n.config.Outputs
 	return partition.New(partition.Config{
 		ID: id, NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: applyLoop, Store: store, CommittedStore: state, Replica: owner,
 		Network: n.config.Network, Loader: n.config.Loader, Archive: n.config.Archive, ReadTrustedClock: n.guard.ReadTrustedClock,
 		Frontier: n.frontier, ReadLog: owner.ReadLog, NewScratchStore: state.NewScratchStore,
 		ListReplicas:          func(peer group.ID) []group.NodeID { return n.directory[peer].GetReplicas() },
 		GetPeerDedupRetention: n.gossiper.GetPeerRetention,
-		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: state.GetMemoryCharge(),
-		IsMemoryOverloaded: state.GetMemoryCharge().IsOverloaded,
-		Ticker:             n.ticker, Ranking: &n.ranking, CountReplicas: n.directory.CountPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
+		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: entryMemory{state.GetMemoryCharge(), outputs},
+		IsMemoryOverloaded: state.GetMemoryCharge().IsOverloaded, Outputs: outputs,
+		Ticker: n.ticker, Ranking: &n.ranking, CountReplicas: n.directory.CountPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
 		RoundTrips:          n.roundTrips,
 		FindDeployedVersion: func(module string) *schema.Module { return findDeployedVersion(n.GetCatalog(), module) },
 		OnEntry:             n.config.OnEntry,

@@ -31,6 +31,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/node/report"
 	"github.com/nivara-health/quorate/internal/protocol/node/router"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/partition/release"
 	"github.com/nivara-health/quorate/internal/protocol/replica"
 	"github.com/nivara-health/quorate/internal/protocol/replica/snapshot"
@@ -52,6 +53,8 @@ type Config struct {
 	ID      group.NodeID
 	Cluster *config.Cluster
 	Runtime loop.Runtime
+	// Outputs, if set, limits the unanswered commands with large outputs.
+	Outputs *flow.OutputWindow
 	Network network.Network
 	// Store must have been opened with Runtime.
 	Store          *storage.Store

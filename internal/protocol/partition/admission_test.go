@@ -101,3 +101,24 @@ func TestOldLockQueueRefusesAtOnce(t *testing.T) {
 	c.getDelays = getDefaultDelays
 	c.requireResult("2", waiting.waitForResponse())
 }
+
+func TestBurstOfLargeWritesIsRefusedBeforeItIsLogged(t *testing.T) {
+	const commandCount, outputBytes, expectedCount = 20, 4 << 20, 4
+	for _, isKnownOnArrival := range []bool{true, false} {
+		c, outputs := newTestCluster(t, 1, 1, 1), &flow.OutputWindow{}
+		c.groups[0].getLeader().requests.Outputs = outputs
+		command := c.newCommand("add:a/1:a", "a/1").GetCommand()
+		if isKnownOnArrival {
+			outputs.RecordRun(command.Module, command.Handler, outputBytes)
+		}
+		var calls []*pendingCall
+		for range commandCount {
+			calls = append(calls, c.start(c.newCommand("add:a/1:a", "a/1")))
+		}
+		outputs.RecordRun(command.Module, command.Handler, outputBytes)
+		for index, call := range calls {
+			require.Equal(t, index >= expectedCount, call.waitForResponse().AtCapacity)
+		}
+		c.requireResult(fmt.Sprint(expectedCount+1), c.call(c.newCommand("add:a/1:a", "a/1")))
+	}
+}

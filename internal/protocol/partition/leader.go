@@ -264,6 +264,10 @@ func (l *leader) proposeEntry() bool {
 		if l.outcomes.RefuseLostSession(r) || l.refuseEarlyTenant(r, protocolVersion) || l.readiness.Versions.RefuseCommand(r) {
 			continue
 		}
+		if !r.InLog && !l.requests.ReserveOutput(r) { // Its handler has had a large run since its admission.
+			l.requests.Answer(r, request.NewOutputRefusal())
+			continue
+		}
 		r.InLog = true
 		item := makeItem(r.Request, protocolVersion)
 		item.SessionToken, item.CallerNumber = l.getItemSessionToken(r), callers.internCaller(entry, r.Caller, protocolVersion)

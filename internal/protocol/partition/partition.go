@@ -31,6 +31,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/partition/listing"
 	"github.com/nivara-health/quorate/internal/protocol/partition/outcome"
 	"github.com/nivara-health/quorate/internal/protocol/partition/paymenthold"
@@ -88,6 +89,8 @@ type Config struct {
 	Memory runner.Memory
 	// IsMemoryOverloaded, if set, reports from any goroutine that a new command would wait too long for Memory.
 	IsMemoryOverloaded func() bool
+	// Outputs, if set, is shared by the node's partitions.
+	Outputs *flow.OutputWindow
 	// Archive may be nil; the ledger then stays in Store, and every released entry is stable. Only tests run without one.
 	Archive *checkpoint.Archive
 	// An Archive requires the next four. Frontier is shared by the partitions of a node.
@@ -175,6 +178,7 @@ func New(configuration Config) *Partition {
 	}
 	p := &Partition{config: configuration, loop: configuration.Loop}
 	p.requests.Init(configuration.ID, p.loop, configuration.ReadTrustedClock)
+	p.requests.Outputs = configuration.Outputs
 	p.view = newView(p)
 	connectRecovery(p)
 	connectReaders(p)

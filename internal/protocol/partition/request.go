@@ -23,8 +23,14 @@ func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) 
 		return
 	}
 	r := request.New(message, respond, p.loop.GetElapsed())
+	if !p.requests.ReserveOutput(r) {
+		p.requests.CountError(message)
+		respond(request.NewOutputRefusal())
+		return
+	}
 	switch verdict := p.requests.Flow.Admit(r, getPriority(message), r.ByteCount, r.Arrival); {
 	case !verdict.IsAdmitted:
+		p.requests.ReleaseOutput(r)
 		p.requests.CountError(message)
 		respond(request.NewCapacityRefusal(verdict.RetryDelay))
 	default:

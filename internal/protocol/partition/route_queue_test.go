@@ -72,3 +72,22 @@ func TestRequestThatARouteQueueRefusesNeverExecutes(t *testing.T) {
 		c.requireIdle()
 	}
 }
+
+func TestRefusalForAFullRouteIsExcessLoadOnlyWhileTheRouteMakesProgress(t *testing.T) {
+	for _, isBlocked := range []bool{true, false} {
+		c := newTestCluster(t, 1, 2, 3)
+		c.groups[1].commitInterval = 20 * time.Millisecond
+		if isBlocked {
+			c.blockMessagesTo(1)
+		}
+		var calls []*pendingCall
+		for range 40 {
+			calls = append(calls, c.startTransactions(60)...)
+			c.RunFor(5 * time.Millisecond)
+		}
+		last := calls[len(calls)-1].waitForResponse()
+		require.Equal(t, wire.Code_CODE_OVERLOADED, last.Code)
+		require.False(t, last.AtCapacity, "the home itself has capacity")
+		require.Equal(t, isBlocked, last.RetryDelayMillis == 0, last.Message)
+	}
+}

@@ -6,6 +6,7 @@
 package indexquery
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/session"
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 )
 
 const (
@@ -36,7 +38,7 @@ type Coordinator struct {
 	Route func(request *wire.Request, respond func(*wire.Response))
 
 	queryCount        int
-	tenantQueryCounts map[string]int
+	callerQueryCounts map[string]int
 }
 
 // query is one that has lacked a page.
@@ -75,16 +77,16 @@ func (c *Coordinator) HandleQuery(request *wire.Request, respond func(*wire.Resp
 }
 
 func (c *Coordinator) beginQuery(q *query, response *wire.Response, deadline time.Duration) {
-	if c.tenantQueryCounts == nil {
-		c.tenantQueryCounts = map[string]int{}
+	if c.callerQueryCounts == nil {
+		c.callerQueryCounts = map[string]int{}
 	}
-	tenant := q.getTenant()
+	callerKey := q.getCallerKey()
 	c.queryCount++
-	c.tenantQueryCounts[tenant]++
+	c.callerQueryCounts[callerKey]++
 	switch {
-	case tenant != "" && c.tenantQueryCounts[tenant] > MaxTenantQueryCount:
+	case q.getTenant() != "" && c.callerQueryCounts[callerKey] > MaxTenantQueryCount:
 		q.sendRefusal(wire.Code_CODE_OVERLOADED, "the tenant has %d unfinished queries that scan an index on this node", MaxTenantQueryCount)
-	case c.queryCount > MaxQueryCount:
+	case flow.IsBeyondBound(c.queryCount, c.callerQueryCounts[callerKey], MaxQueryCount):
 		q.sendRefusal(wire.Code_CODE_OVERLOADED, "the node has %d unfinished queries that scan an index", MaxQueryCount)
 	default:
 		c.Loop.PostAfter(max(deadline-c.Loop.GetElapsed(), 0), q.handleTimeout)
@@ -94,11 +96,14 @@ func (c *Coordinator) beginQuery(q *query, response *wire.Response, deadline tim
 
 func (q *query) getTenant() string { return string(wire.Caller(q.request.Caller).GetTenant()) }
 
+// getCallerKey is the same for all tokens of a tenant.
+func (q *query) getCallerKey() string { return cmp.Or(q.getTenant(), string(q.request.Caller)) }
+
 func (q *query) sendResponse(response *wire.Response) {
-	tenant, respond := q.getTenant(), q.respond
+	callerKey, respond := q.getCallerKey(), q.respond
 	q.queryCount--
-	if q.tenantQueryCounts[tenant]--; q.tenantQueryCounts[tenant] == 0 {
-		delete(q.tenantQueryCounts, tenant)
+	if q.callerQueryCounts[callerKey]--; q.callerQueryCounts[callerKey] == 0 {
+		delete(q.callerQueryCounts, callerKey)
 	}
 	if response.Code == wire.Code_CODE_SESSION_LOST && len(q.request.SessionToken) == 0 {
 		response.Code = wire.Code_CODE_UNAVAILABLE // Only what this query has read is lost, so a retry succeeds.

@@ -147,7 +147,7 @@ func TestMergedPageEqualsThePageOfOneSortedList(t *testing.T) {
 		positions, err := session.Decode(response.SessionToken)
 		require.NoError(t, err)
 		require.Len(t, positions, len(c.entries), "the token covers every partition")
-		require.Empty(t, c.coordinator.tenantQueryCounts)
+		require.Empty(t, c.coordinator.callerQueryCounts)
 	}
 }
 
@@ -282,6 +282,7 @@ func TestUnfinishedQueriesAreBoundedForATenantAndForTheNode(t *testing.T) {
 	require.Equal(t, MaxQueryCount, countRefusals("flood", MaxTenantQueryCount+MaxQueryCount))
 	require.Zero(t, countRefusals("other", 1))
 	require.Equal(t, MaxTenantQueryCount+1, countRefusals("", MaxQueryCount))
+	require.Zero(t, countRefusals("other", 1), "a token without a tenant excludes no other caller")
 	c.runFor(Timeout)
 	require.Zero(t, countRefusals("flood", MaxTenantQueryCount))
 }

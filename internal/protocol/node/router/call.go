@@ -42,7 +42,9 @@ type call struct {
 	encoded []byte
 	// heldBytes counts against maxHeldBytes; 0 until the call is first held or forwarded.
 	heldBytes int
-	tags      []uint64
+	// callerShare also counts them.
+	callerShare *heldShare
+	tags        []uint64
 }
 
 // recordAttempt returns the number of the attempt that begins.

@@ -6,18 +6,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
+	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 )
 
 const (
 	// requestTimeout leaves slack below the promise of an answer within 2 s.
 	requestTimeout = 1800 * time.Millisecond
+	// minorityMargin shortens requestTimeout in a minority, where no answer is likely to come. A starved node needs that slack.
+	minorityMargin = 300 * time.Millisecond
 	// holdTimeout is how long a request waits for a leader.
 	holdTimeout = 1500 * time.Millisecond
 	// renewableHoldTimeout leaves a new leader more time. A timeout would make the outcome unknown, and so prevent a renewal.
@@ -68,6 +73,8 @@ type Router struct {
 	isScanScheduled atomic.Bool
 	heldCount       atomic.Int64
 	heldBytes       atomic.Int64
+	// callerShares is indexed by a hash of the caller.
+	callerShares [256]heldShare
 	// IsInMinority is true while the node hears from too few peers to wait for an election.
 	isInMinority atomic.Bool
 
@@ -82,6 +89,9 @@ type Router struct {
 	batches        []*forwardBatch
 	triggerForward func()
 }
+
+// heldShare is a part of Router.heldCount and Router.heldBytes.
+type heldShare struct{ callCount, byteCount atomic.Int64 }
 
 type attempt struct {
 	call   *call
@@ -150,11 +160,13 @@ func (r *Router) reserve(c *call) bool {
 	}
 	c.heldBytes = c.request.SizeVT() + 1
 	count, bytes := r.heldCount.Add(1), r.heldBytes.Add(int64(c.heldBytes))
-	countLimit, bytesLimit := int64(maxHeldCount), int64(maxHeldBytes)
+	c.callerShare = &r.callerShares[xxhash.Sum64(c.request.Caller)%uint64(len(r.callerShares))]
+	ownCount, ownBytes := c.callerShare.callCount.Add(1), c.callerShare.byteCount.Add(int64(c.heldBytes))
+	countLimit, bytesLimit := maxHeldCount, maxHeldBytes
 	if c.request.BatchPriority {
 		countLimit, bytesLimit = countLimit/2, bytesLimit/2
 	}
-	if count <= countLimit && bytes <= bytesLimit {
+	if !flow.IsBeyondBound(int(count), int(ownCount), countLimit) && !flow.IsBeyondBound(int(bytes), int(ownBytes), bytesLimit) {
 		return true
 	}
 	r.release(c)
@@ -166,6 +178,8 @@ func (r *Router) release(c *call) {
 	if c.heldBytes > 0 {
 		r.heldCount.Add(-1)
 		r.heldBytes.Add(-int64(c.heldBytes))
+		c.callerShare.callCount.Add(-1)
+		c.callerShare.byteCount.Add(-int64(c.heldBytes))
 		c.heldBytes = 0
 	}
 }
@@ -251,7 +265,7 @@ func (r *Router) advance(c *call, now time.Duration) {
 	case leader == 0 && c.group.GetFailureReason() != "":
 		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "%s has no leader, and has halted on node %s: %s",
 			directory.DescribeGroup(c.group.ID), r.nodeID, c.group.GetFailureReason()))
-	case now >= c.deadline || c.outstandingCount == 0 && now >= c.holdDeadline:
+	case now >= c.deadline || now >= c.deadline-minorityMargin && r.isInMinority.Load() || c.outstandingCount == 0 && now >= c.holdDeadline:
 		requestExpiredStep.Record()
 		if leader == 0 && c.attemptCount == 0 {
 			r.leaderless[c.group.Index].endTime = now + holdTimeout

@@ -240,4 +240,18 @@ func TestHeldRequestsAreBounded(t *testing.T) {
 	}
 	require.Len(t, f.responses, 1)
 	require.Equal(t, wire.Code_CODE_OVERLOADED, f.responses[0].Code)
+
+	other := newCommand()
+	other.Caller, other.GetCommand().Payload = wire.NewCaller("other", "", nil), payload
+	f.send(other)
+	require.Len(t, f.responses, 1, "another caller still has a share")
+}
+
+func TestNodeInAMinorityAnswersWithSlackForAStarvedProcessor(t *testing.T) {
+	f := newRouterFixture(t, 2)
+	f.send(newCommand())
+	f.nodes[1].router.SetInMinority(true)
+	f.scheduler.RunFor(1600*time.Millisecond + scanInterval - f.scheduler.GetElapsed())
+	require.Len(t, f.responses, 1)
+	f.requireAnswer(wire.Code_CODE_OUTCOME_UNKNOWN)
 }

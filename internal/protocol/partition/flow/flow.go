@@ -54,11 +54,8 @@ const (
 type Request interface {
 	// IsAnswered reports whether the request no longer needs an entry.
 	IsAnswered() bool
-}
-
-type waiter[R Request] struct {
-	request R
-	since   time.Duration
+	// GetCallerHash identifies the holder of the request's share.
+	GetCallerHash() uint64
 }
 
 // Controller holds the requests of one partition from their arrival to their proposal.
@@ -68,8 +65,10 @@ type Controller[R Request] struct {
 	// arrived have been admitted since arrivalTime, and wait for the apply loop.
 	arrived     []R
 	arrivalTime time.Duration
-	// normal and batch wait for an entry, oldest first.
-	normal, batch                    []waiter[R]
+	// arrivalRound counts the calls of TakeArrived, and arrivedCallerCount the callers of arrived.
+	arrivalRound                     uint64
+	arrivedCallerCount               int
+	callers                          callerQueues[R]
 	unansweredCount, unansweredBytes int
 	// entryLatency is the moving average of the time from a proposal to its release.
 	entryLatency time.Duration
@@ -96,9 +95,15 @@ func (c *Controller[R]) Admit(request R, priority Priority, byteCount int, now t
 	if priority == PriorityBatch {
 		budget = batchWaitBudget
 	}
+	account := c.callers.openAccount(request.GetCallerHash())
+	if account.arrivalRound != c.arrivalRound {
+		account.arrivalRound, account.arrivedCount = c.arrivalRound, 0
+	}
 	wait, waitingCount := c.estimateWait(priority, now)
+	wait, waitingCount = max(wait, account.getOldestAge(priority, now)), min(waitingCount, c.countPrecedingTurns(account, priority))
 	isLate := wait > budget && waitingCount >= c.getReservedCount(budget) && priority != PriorityOperator
-	if isLate || c.unansweredCount >= MaxUnansweredCount || c.unansweredBytes+byteCount > maxUnansweredBytes {
+	if isLate || IsBeyondBound(c.unansweredCount+1, account.unansweredCount+1, MaxUnansweredCount) ||
+		IsBeyondBound(c.unansweredBytes+byteCount, account.unansweredBytes+byteCount, maxUnansweredBytes) {
 		stepRefuseRequest.Record()
 		return Verdict{RetryDelay: max(wait, budget)}
 	}
@@ -106,22 +111,38 @@ func (c *Controller[R]) Admit(request R, priority Priority, byteCount int, now t
 		c.arrivalTime = now
 	}
 	c.arrived, c.unansweredCount, c.unansweredBytes = append(c.arrived, request), c.unansweredCount+1, c.unansweredBytes+byteCount
+	account.unansweredCount, account.unansweredBytes = account.unansweredCount+1, account.unansweredBytes+byteCount
+	if account.arrivedCount++; account.arrivedCount == 1 {
+		c.arrivedCallerCount++
+	}
 	return Verdict{IsAdmitted: true, ArrivedCount: len(c.arrived)}
 }
 
-// estimateWait returns the greater of the oldest waiting request's age and the time that the
+// IsBeyondBound lets a caller that holds at most a sixteenth of bound exceed it by a quarter, so that no flood excludes it.
+func IsBeyondBound(totalCount, ownCount, bound int) bool {
+	return totalCount > bound && (ownCount > bound/16 || totalCount > bound+bound/4)
+}
+
+// countPrecedingTurns bounds the waiting requests that would precede one of account and priority.
+func (c *Controller[R]) countPrecedingTurns(account *callerAccount[R], priority Priority) int {
+	index := getQueueIndex(priority)
+	turnCount := (account.arrivedCount + len(account.queues[index]) + 1) * (c.arrivedCallerCount + len(c.callers.turns[index]))
+	if index == batchQueue {
+		return turnCount + c.callers.queuedCounts[normalQueue] + len(c.arrived)
+	}
+	return turnCount
+}
+
+// estimateWait returns the greater of the next request's age and the time that the
 // window needs to carry all of them. It counts the requests that would precede one of priority.
 func (c *Controller[R]) estimateWait(priority Priority, now time.Duration) (wait time.Duration, waitingCount int) {
 	if waitingCount = len(c.arrived); waitingCount > 0 {
 		wait = now - c.arrivalTime
 	}
-	addQueue := func(queue []waiter[R]) {
-		if len(queue) > 0 {
-			wait, waitingCount = max(wait, now-queue[0].since), waitingCount+len(queue)
+	for index := range getQueueIndex(priority) + 1 {
+		if queuedCount := c.callers.queuedCounts[index]; queuedCount > 0 {
+			wait, waitingCount = max(wait, now-c.callers.getNext(index).since), waitingCount+queuedCount
 		}
-	}
-	if addQueue(c.normal); priority == PriorityBatch {
-		addQueue(c.batch)
 	}
 	return max(wait, c.getWindowLatency()*time.Duration(waitingCount)/(maxEntries*MaxEntryItems)), waitingCount
 }
@@ -137,15 +158,17 @@ func (c *Controller[R]) TakeArrived() []R {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	arrived := c.arrived
-	c.arrived = nil
+	c.arrived, c.arrivedCallerCount, c.arrivalRound = nil, 0, c.arrivalRound+1
 	return arrived
 }
 
 // RecordAnswer must follow the answer to each admitted request.
-func (c *Controller[R]) RecordAnswer(byteCount int) {
+func (c *Controller[R]) RecordAnswer(request R, byteCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.unansweredCount, c.unansweredBytes = c.unansweredCount-1, c.unansweredBytes-byteCount
+	account := c.callers.openAccount(request.GetCallerHash())
+	account.unansweredCount, account.unansweredBytes = account.unansweredCount-1, account.unansweredBytes-byteCount
 }
 
 // GetUnansweredBytes sums the sizes of the admitted requests without a RecordAnswer.
@@ -166,20 +189,16 @@ func (c *Controller[R]) GetUnansweredCount() int {
 func (c *Controller[R]) Enqueue(request R, priority Priority, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if priority == PriorityBatch {
-		c.batch = append(c.batch, waiter[R]{request, now})
-	} else {
-		c.normal = append(c.normal, waiter[R]{request, now})
-	}
+	c.callers.addRequest(getQueueIndex(priority), request, now)
 }
 
 // Dequeue returns the next request to propose, and whether there is one.
 func (c *Controller[R]) Dequeue() (request R, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, queue := range []*[]waiter[R]{&c.normal, &c.batch} {
-		if dropAnswered(queue); len(*queue) > 0 {
-			return removeFirst(queue), true
+	for index := range queueCount {
+		if c.callers.dropAnswered(index) > 0 {
+			return c.callers.removeNext(index), true
 		}
 	}
 	return request, false
@@ -189,21 +208,8 @@ func (c *Controller[R]) Dequeue() (request R, isFound bool) {
 func (c *Controller[R]) CountQueued() (normalCount, totalCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	dropAnswered(&c.normal)
-	dropAnswered(&c.batch)
-	return len(c.normal), len(c.normal) + len(c.batch)
-}
-
-func dropAnswered[R Request](queue *[]waiter[R]) {
-	for len(*queue) > 0 && (*queue)[0].request.IsAnswered() {
-		removeFirst(queue)
-	}
-}
-
-func removeFirst[R Request](queue *[]waiter[R]) R {
-	first := (*queue)[0]
-	(*queue)[0], *queue = waiter[R]{}, (*queue)[1:]
-	return first.request
+	normalCount = c.callers.dropAnswered(normalQueue)
+	return normalCount, normalCount + c.callers.dropAnswered(batchQueue)
 }
 
 // RecordRelease takes the time from an entry's proposal to its release.

@@ -7,9 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-type testRequest struct{ arrivalTime time.Duration }
+type testRequest struct {
+	arrivalTime, latency time.Duration
+	callerHash           uint64
+}
 
 func (*testRequest) IsAnswered() bool { return false }
+
+func (r *testRequest) GetCallerHash() uint64 { return r.callerHash }
 
 // sharedProcessor applies the entries of all its partitions in turn, as a node with few cores does.
 type sharedProcessor struct {
@@ -46,7 +51,8 @@ func (s *sharedProcessor) runPartition(p *testPartition, now time.Duration) {
 	for ; len(p.inFlight) > 0 && p.inFlight[0].releaseTime <= now; p.inFlight = p.inFlight[1:] {
 		p.RecordRelease(now - p.inFlight[0].proposeTime)
 		for _, r := range p.inFlight[0].requests {
-			p.RecordAnswer(0)
+			p.RecordAnswer(r, 0)
+			r.latency = now - r.arrivalTime
 			if s.receiptCount++; r.arrivalTime > 2*time.Second {
 				s.maxLatency = max(s.maxLatency, now-r.arrivalTime)
 			}
@@ -87,7 +93,7 @@ func (s *sharedProcessor) offerLoad(partitionCount, rate int, stallDuration time
 			s.busyUntil = max(s.busyUntil, now) + stallDuration
 		}
 		for ; offeredCount < int(float64(rate)*now.Seconds()); offeredCount++ {
-			if !s.partitions[offeredCount%partitionCount].Admit(&testRequest{now}, PriorityNormal, 0, now).IsAdmitted {
+			if !s.partitions[offeredCount%partitionCount].Admit(&testRequest{arrivalTime: now}, PriorityNormal, 0, now).IsAdmitted {
 				s.refusalCount++
 			}
 		}

@@ -16,13 +16,25 @@ func TestSuddenOverloadOfManyPartitionsIsRefusedBeforeTheTimeout(t *testing.T) {
 	}
 	for now := startTime; now < 2*startTime; now += tickPeriod {
 		for _, p := range s.partitions {
-			p.Admit(&testRequest{now}, PriorityNormal, 0, now)
+			p.Admit(&testRequest{arrivalTime: now}, PriorityNormal, 0, now)
 			s.runPartition(p, now)
 		}
 	}
 	knownbug.ExpectLimit(t, "K26", func() error {
 		if s.maxLatency > requestTimeout {
 			return fmt.Errorf("an admitted request took %v, expected at most %v", s.maxLatency, requestTimeout)
+		}
+		return nil
+	})
+}
+
+func TestFirstBurstOfLargeWritesIsRefused(t *testing.T) {
+	var w OutputWindow
+	w.RecordRun("module", "large", 100)
+	loggedBytes := fillWindow(&w, 0) * largeOutputBytes
+	knownbug.ExpectFailure(t, "first_large_burst_times_out", func() error {
+		if loggedBytes > maxWindowBytes {
+			return fmt.Errorf("the commands before the first large run write %d bytes, expected at most %d", loggedBytes, maxWindowBytes)
 		}
 		return nil
 	})

@@ -134,7 +134,7 @@ func (t *Table) checkRoute(r *request.Request) bool {
 	case refusal.Code == wire.Code_CODE_OK || !t.CheckMachine() || t.GetUnavailableReason() != "":
 		return true
 	case refusal.FullRoute != "":
-		t.routeQueues.HandleRefusal(t.Requests, r, &refusal)
+		t.routeQueues.HandleRefusal(t.Requests, r, &refusal, t.Loop.GetElapsed())
 	default:
 		t.Requests.Refuse(r, refusal.Code, "%s", refusal.Message)
 	}
@@ -231,7 +231,7 @@ func (t *Table) HandleResult(r *request.Request, result state.Result, summary *c
 		}
 	case result.FullRoute != "" && r.GetCommand() != nil:
 		r.InLog = false
-		t.routeQueues.HandleRefusal(t.Requests, r, &result)
+		t.routeQueues.HandleRefusal(t.Requests, r, &result, t.Loop.GetElapsed())
 	case result.Conflict || result.IsUndecided:
 		r.InLog, r.TryDuration, r.HasMetBusyLock = false, t.Loop.GetElapsed()-r.ProposeTime, result.IsLockBusy
 		t.RetryAfterConflict(r, result.LockedEntity)

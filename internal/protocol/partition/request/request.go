@@ -4,6 +4,8 @@ package request
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
@@ -29,6 +31,9 @@ type Request struct {
 	ProposeTime, TryDuration time.Duration
 	ByteCount                int
 	Session                  session.Vector
+	callerHash               uint64
+	// outputBytes is the request's part of Table.Outputs.
+	outputBytes int
 	// InLog is true from the proposal until the log shows that the request did not execute.
 	InLog bool
 	// JoinedAttempt is true if the request waits for an attempt that another one began.
@@ -49,8 +54,13 @@ type Request struct {
 
 // New returns the request for message, which has arrived at a monotonic time.
 func New(message *wire.Request, respond func(*wire.Response), arrival time.Duration) *Request {
-	return &Request{Request: message, Respond: respond, Arrival: arrival, StartTime: arrival, ByteCount: message.SizeVT()}
+	return &Request{
+		Request: message, Respond: respond, Arrival: arrival, StartTime: arrival, ByteCount: message.SizeVT(), callerHash: xxhash.Sum64(message.Caller),
+	}
 }
+
+// GetCallerHash implements flow.Request.
+func (r *Request) GetCallerHash() uint64 { return r.callerHash }
 
 // IsAnswered implements flow.Request.
 func (r *Request) IsAnswered() bool { return r.Respond == nil }

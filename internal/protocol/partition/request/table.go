@@ -16,9 +16,11 @@ import (
 
 // Table holds each request from its admission to its one answer. It belongs to the apply loop, except where a part says otherwise.
 type Table struct {
-	partition        group.ID
-	clock            loop.Clock
-	Flow             flow.Controller[*Request]
+	partition group.ID
+	clock     loop.Clock
+	Flow      flow.Controller[*Request]
+	// Outputs is the node's, and may be nil.
+	Outputs          *flow.OutputWindow
 	counters         commandCounters
 	readTrustedClock func() (unixNanos int64, isTrusted bool)
 	// Unanswered holds every dispatched request in order of arrival, and some answered ones.
@@ -59,7 +61,8 @@ func (t *Table) Answer(r *Request, response *wire.Response) {
 	r.Respond = nil
 	t.countAnswer(r, response.Code)
 	t.recordStartTime(r, response.Code)
-	t.Flow.RecordAnswer(r.ByteCount)
+	t.Flow.RecordAnswer(r, r.ByteCount)
+	t.ReleaseOutput(r)
 	respond(response)
 }
 
@@ -106,8 +109,8 @@ func (t *Table) ExpireRequests() {
 func (t *Table) MakeResponse(r *Request, result state.Result, summary *core.Summary) *wire.Response {
 	if result.Code != wire.Code_CODE_OK {
 		refusal := wire.NewErrorResponse(result.Code, "%s", result.Message)
-		if result.IsAtCapacity {
-			refusal.AtCapacity, refusal.RetryDelayMillis = true, uint32(overBudgetRetryDelay.Milliseconds())
+		if result.IsAtCapacity || result.IsPeerAtCapacity {
+			refusal.AtCapacity, refusal.RetryDelayMillis = result.IsAtCapacity, uint32(overBudgetRetryDelay.Milliseconds())
 		}
 		return refusal
 	}

@@ -6,6 +6,7 @@
 package routequeue
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -30,13 +31,24 @@ type queue struct {
 	waiting []*request.Request
 	// resumed have left waiting, and are about to take the route's free attempts.
 	resumed []*request.Request
+	// resumeTime is when a request last left waiting, or 0.
+	resumeTime time.Duration
+}
+
+// refuseRequest adds a retry delay while the route makes progress. That tells the client that no failover will end the refusals.
+func (route *queue) refuseRequest(requests *request.Table, r *request.Request, message string, now time.Duration) {
+	refusal := wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "%s", message)
+	if route.resumeTime != 0 && now-route.resumeTime < MaxDelay {
+		refusal.RetryDelayMillis = uint32(MaxDelay.Milliseconds())
+	}
+	requests.Answer(r, refusal)
 }
 
 // ListRoutes returns the Result.FullRoute of each queue. A new request for one must not overtake those that wait.
 func (q *Queues) ListRoutes() []string { return q.routes }
 
 // HandleRefusal takes a refusal of r with a FullRoute, and passes it on, to the last request, only if that route's queue is full too.
-func (q *Queues) HandleRefusal(requests *request.Table, r *request.Request, refusal *state.Result) {
+func (q *Queues) HandleRefusal(requests *request.Table, r *request.Request, refusal *state.Result, now time.Duration) {
 	route := q.byRoute[refusal.FullRoute]
 	if route == nil {
 		if q.byRoute == nil {
@@ -48,7 +60,7 @@ func (q *Queues) HandleRefusal(requests *request.Table, r *request.Request, refu
 	r.ConflictCount++
 	route.waiting = slices.Insert(route.waiting, request.FindQueueIndex(route.waiting, r), r)
 	if len(route.waiting) > holds.MaxAttemptsPerRoute {
-		requests.Refuse(route.waiting[holds.MaxAttemptsPerRoute], refusal.Code, "%s", refusal.Message)
+		route.refuseRequest(requests, route.waiting[holds.MaxAttemptsPerRoute], refusal.Message, now)
 		route.waiting = route.waiting[:holds.MaxAttemptsPerRoute]
 	}
 }
@@ -63,10 +75,9 @@ func (q *Queues) TakeAdmitted(requests *request.Table, table *holds.Table, now t
 			switch {
 			case r.IsAnswered():
 			case table != nil && now-r.Arrival > MaxDelay:
-				requests.Refuse(r, wire.Code_CODE_OVERLOADED,
-					"%d transactions over the partitions of the request are undecided", holds.MaxAttemptsPerRoute)
+				route.refuseRequest(requests, r, fmt.Sprintf("%d transactions over the partitions of the request are undecided", holds.MaxAttemptsPerRoute), now)
 			case table == nil || len(route.resumed) < table.CountFreeAttempts(key):
-				route.resumed, admitted = append(route.resumed, r), append(admitted, r)
+				route.resumed, route.resumeTime, admitted = append(route.resumed, r), now, append(admitted, r)
 			default:
 				return false
 			}
