@@ -76,7 +76,7 @@ func ReplaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (re
 	if err != nil {
 		return result, err
 	}
-	if claimStore.WasPaidToAnotherProvider(ctx, &request) {
+	if claimStore.WasPaidToAnotherProvider(ctx, &request, &replaced) {
 		return result, adjudication.ErrDuplicateClaim
 	}
 

@@ -163,3 +163,41 @@ func TestLostClaimWithASharedIDIsPaidOnce(t *testing.T) {
 		require.Equal(t, []int64{bankCents, bankCents, 0}, []int64{ledger.PayableCents, ledger.PayoutSettledCents, ledger.OverpaymentCents}, "seed %d", seed)
 	}
 }
+
+// reportLostClaim books a lost payout of 100 cents for the claim C1 of providerID.
+func (f *fixture) reportLostClaim(t *testing.T) {
+	lost := payout.Payout{ClaimReference: newReference("C1"), BankAccount: "account-1", AmountCents: 100}
+	require.NoError(t, sdktest.ReportLostPayment(f.Harness, "payout", sdk.LostPayment[payout.Payout]{Key: "K", Payload: lost}))
+	f.DeliverSends()
+}
+
+func TestLostPayoutDoesNotBarTheClaimOfAnotherTenant(t *testing.T) {
+	for _, isStored := range []bool{false, true} {
+		f := newTenantFixture(t)
+		if isStored {
+			require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("C1", 1)))
+		}
+		f.reportLostClaim(t)
+		require.Equal(t, "duplicate_claim", f.callForProvider("third", false, "submit_claim", newClaim("C1", 1)))
+		if !isStored {
+			require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("c1", 1)))
+		}
+		claimID := map[bool]string{false: "c1", true: "C1"}[isStored]
+		require.Empty(t, f.callForProvider("second", true, "replace_claim", newClaim(claimID, 7)))
+		f.DeliverSends()
+
+		require.Empty(t, f.callForProvider(providerID, true, "submit_claim", newClaim("C1", 100)))
+		require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 100, PayoutIssuedCents: 100, PayoutSettledCents: 100}, f.getLedger())
+	}
+}
+
+// A service has filed the lost claim under the wrong provider, and the right one now submits it as a tenant.
+func TestLostClaimThatAnotherTenantRepeatsIsPayableOnce(t *testing.T) {
+	f := newTenantFixture(t)
+	f.reportLostClaim(t)
+	require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("c1", 100)))
+	f.DeliverSends()
+	require.Equal(t, "duplicate_claim", f.callForProvider(providerID, false, "submit_claim", newClaim("C1", 100)))
+	require.Empty(t, f.callForProvider(providerID, false, "submit_claim", newClaim("C2", 130)))
+	require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 130, PayoutIssuedCents: 130, PayoutSettledCents: 130}, f.getLedger())
+}

@@ -41,7 +41,7 @@ func (s *ClaimStore) ReserveClaimID(ctx *sdk.Context, request *SubmitClaimReques
 		return false
 	}
 	summary, _ := s.Summary.Get(ctx, request.MemberID)
-	if summary.HasLostClaims && s.hasOnlyOtherProviders(ctx, request) || summary.HasSharedClaims && s.hasSharedDuplicate(ctx, request, claim) {
+	if summary.HasLostClaims && !s.tryTakeLostID(ctx, request, claim) || summary.HasSharedClaims && s.hasSharedDuplicate(ctx, request, claim) {
 		return false
 	}
 	if isUnused {

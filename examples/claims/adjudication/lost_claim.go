@@ -61,14 +61,30 @@ func (l LostClaims) RecordClaim(ctx *sdk.Context, claim payout.ClaimReference) (
 	return sdk.Empty{}, nil
 }
 
-// WasPaidToAnotherProvider reports whether request is a duplicate of a lost claim, and not its resubmission.
-func (l LostClaims) WasPaidToAnotherProvider(ctx *sdk.Context, request *SubmitClaimRequest) bool {
+// WasPaidToAnotherProvider reports whether request, which replaces stored, is a duplicate of a lost claim.
+// A tenant's claim is none: it has ended that one's reservation, or RecordClaim has.
+func (l LostClaims) WasPaidToAnotherProvider(ctx *sdk.Context, request *SubmitClaimRequest, stored *Claim) bool {
 	summary, _ := l.Summary.Get(ctx, request.MemberID)
-	return summary.HasLostClaims && l.hasOnlyOtherProviders(ctx, request)
+	return summary.HasLostClaims && !stored.IsFromTenant && len(l.listOtherProviders(ctx, request)) > 0
 }
 
-// hasOnlyOtherProviders applies to tenants too, since a payout does not show whether a tenant has submitted its claim.
-func (l LostClaims) hasOnlyOtherProviders(ctx *sdk.Context, request *SubmitClaimRequest) bool {
-	paid, found := l.providers.Get(ctx, request.MemberID, formatCaselessID(request.ClaimID))
-	return found && !slices.Contains(paid.ProviderIDs, request.ProviderID)
+// listOtherProviders returns those of the lost claims with the ID of request, unless it is the resubmission of one.
+func (l LostClaims) listOtherProviders(ctx *sdk.Context, request *SubmitClaimRequest) []string {
+	if paid, _ := l.providers.Get(ctx, request.MemberID, formatCaselessID(request.ClaimID)); !slices.Contains(paid.ProviderIDs, request.ProviderID) {
+		return paid.ProviderIDs
+	}
+	return nil
+}
+
+// tryTakeLostID reports whether a new claim may have an ID that other providers' lost claims may have. A payout does not show
+// whether a tenant has submitted its claim. So a tenant's claim takes the ID, and makes those payouts ordinary overpayments:
+// each is payable again only if its claim is resubmitted, and is then no duplicate of this one.
+func (l LostClaims) tryTakeLostID(ctx *sdk.Context, request *SubmitClaimRequest, claim *Claim) bool {
+	for _, providerID := range l.listOtherProviders(ctx, request) {
+		if !claim.IsFromTenant {
+			return false
+		}
+		l.release.Send(ctx, payout.ClaimReference{ClaimID: request.ClaimID, MemberID: request.MemberID, ProviderID: providerID})
+	}
+	return true
 }

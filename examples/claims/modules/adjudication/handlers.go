@@ -56,7 +56,7 @@ func replaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (re
 	if err != nil {
 		return result, err
 	}
-	if claimStore.WasPaidToAnotherProvider(ctx, &request) {
+	if claimStore.WasPaidToAnotherProvider(ctx, &request, &replaced) {
 		return result, adjudication.ErrDuplicateClaim
 	}
 	claim.InheritIdentity(&replaced)
