@@ -1075,3 +1075,4 @@ No second model has read these changes.
 | `TestLargeSegmentsWaitForTheMemoryOfEarlierWrites` is deleted | Its semaphore is gone. The queue of unwritten segments has the same 64 MiB for every write, and `TestLeadersOfANodeShareABudgetForUnwrittenSegments` covers it. |
 | `flow`'s model passes the request to `RecordAnswer` | The signature has changed. All its requests have one caller, as before. |
 | `countReceipts`, `TestHeldRequestsAreBounded` and `TestUnfinishedQueriesAreBoundedForATenantAndForTheNode` | Each has one more assertion. |
+| `TestOutputIsStable` in `sandbox/rewrite` has a new hash, without a new sandbox version | Loads mark the line table, which changes no fuel and no guest memory. The tests of released fixtures replay with it. |

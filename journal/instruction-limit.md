@@ -15,4 +15,4 @@ The loop's test module now fills its array during initialization, so that the wh
 Released artifacts have none, so they replay and run as before. A run that reaches the limit is charged its whole fuel, so the throttles keep their durations.
 
 **Cost.** A rebuilt module that computes much from little input, like K29's histogram of 433 million fuel, is rejected until it has `//quorate:instruction-limit`.
-The rejection names that directive, and the build's replay of the tests shows it before a deployment. A loop over a large input [remains slow](bugs/loop_over_large_input.md).
+The rejection names that directive, and the build's replay of the tests shows it before a deployment. A loop over a large input [needed a second limit](bugs/loop_over_large_input.md).

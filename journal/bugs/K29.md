@@ -39,7 +39,7 @@ It ends the stall, but rejects the histogram, a valid command that commits today
 The price has little room: the histogram needs one below about 260, and at 400 the loop already takes about the test's second.
 It was reverted, since a committed rejection of a valid command is worse than a stall behind an endless loop. The choice of the version by the cluster's protocol was not built, nor was a larger model tried.
 
-**Fix.** An [instruction limit](../instruction-limit.md) ends the loop after 0.6 s, unless its [input is large](loop_over_large_input.md).
+**Fix.** An [instruction limit](../instruction-limit.md) ends the loop after 0.6 s. One over a [large input](loop_over_large_input.md) has a limit on cache misses.
 
 **Two replicas that disagree** while the third needs a snapshot. This was not repeated on real processes. Two different digests are the same evidence
 whichever replica is wrong, so a rule that chooses by them alone sometimes releases the wrong result. The partition stops instead; five replicas avoid the tie.

@@ -201,7 +201,7 @@ func (r *replayer) replayFile(ctx context.Context, path string) error {
 func (r *replayer) replayInvocation(recorded *recording.Invocation) error {
 	invocation := &execution.Invocation{
 		Request: recorded.Request, UnixNanos: recorded.UnixNanos, ReferenceAccess: execution.ReferenceAccessFull,
-		Caller: recorded.Caller, ChecksPackageState: true, LimitsInstructions: true,
+		Caller: recorded.Caller, ChecksPackageState: true, LimitsInstructions: true, LimitsCacheMisses: true,
 		ExpiryFloorUnixSeconds: recorded.ExpiryFloorUnixSeconds,
 	}
 	invocation.HandlerIndex = slices.IndexFunc(r.manifest.Handlers, func(handler *wire.Handler) bool {

@@ -44,6 +44,8 @@ type Invocation struct {
 	ChecksPackageState bool
 	// LimitsInstructions enforces the module's instruction limit, if it has one.
 	LimitsInstructions bool
+	// LimitsCacheMisses counts them, and enforces the limit on them that the instruction limit implies.
+	LimitsCacheMisses bool
 	// IsCall is set if another invocation waits for this one. It changes no result.
 	IsCall bool
 	// ReferenceAccess reaches only a module that has reference tables.
@@ -64,6 +66,8 @@ type Outcome struct {
 	// ExcessInstructionCount is what counts toward an instruction limit: the instructions of the module and
 	// of its callees, beyond those that their input allows.
 	ExcessInstructionCount uint64
+	// CacheMissCount is that of a deterministic model, and includes callees.
+	CacheMissCount uint64
 }
 
 // Row is one result of Host.Scan.

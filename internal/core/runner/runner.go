@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 var (
@@ -125,7 +126,7 @@ func (r *Runner) invokeHandler(c *Call, fetched []*corepb.Read, unixNanos int64,
 	invocation.HandlerIndex, invocation.Request, invocation.UnixNanos = c.Handler.Index, c.Command.Payload, unixNanos
 	invocation.Seed, invocation.FuelLimit, invocation.ResultBuffer = r.getHandlerSeed(c, seed), c.fuelLimit, space.shortResult[:0]
 	invocation.ChecksPackageState, invocation.LimitsInstructions = hasSandboxChecks, hasSandboxChecks
-	invocation.Caller = c.Caller
+	invocation.Caller, invocation.LimitsCacheMisses = c.Caller, version.CacheMissLimits.AppliesAt(r.metadata.Version)
 	if inputs := c.IndexInputs; inputs != nil {
 		invocation.UnixNanos = inputs.UnixNanos
 		copy(invocation.Seed[:], inputs.Seed)

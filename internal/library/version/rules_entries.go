@@ -10,3 +10,6 @@ const (
 
 // CallbacksAlwaysRun ends DeclaredUpdates: an update only names the rows to prefetch, so it cannot differ from its callback.
 const CallbacksAlwaysRun Rule = Fifth
+
+// CacheMissLimits ends a run after a number of modelled cache misses that does not grow with its input.
+const CacheMissLimits Rule = Fifth

@@ -54,7 +54,7 @@ func (in Instance) GetMemory() []byte { return in.memory.guest }
 
 // CountMarkedCards returns the number of cards that the next reset restores.
 func (in Instance) CountMarkedCards() int {
-	return len(in.memory.cards) - bytes.Count(in.memory.cards, []byte{0})
+	return in.module.lineTableOffset - bytes.Count(in.memory.cards[:in.module.lineTableOffset], []byte{0})
 }
 
 // EqualsImage compares the globals and the whole mapping, cards included, with the image.

@@ -42,6 +42,7 @@ type callState struct {
 	hostError      error
 	elapsedNanos   uint64
 	isRandomSeeded bool
+	cacheModel
 }
 
 // instance is one instantiation of a module, used by one goroutine at a time.
@@ -103,6 +104,7 @@ func (in *instance) close() {
 func (in *instance) call(export api.Function, invocation *execution.Invocation, host execution.Host, fuelLimit uint64) (execution.Outcome, error) {
 	slice := min(fuelLimit, fuelSlice)
 	in.callState = callState{invocation: *invocation, host: host, fuelReserve: int64(fuelLimit - slice), guestFuel: int64(fuelLimit)}
+	in.countedFuel = int64(fuelLimit)
 	in.fuel.Set(slice)
 	in.addInputAllowance(len(invocation.Request))
 	in.pending, in.fatalOutput = in.pending[:0], in.fatalOutput[:0]
@@ -200,6 +202,7 @@ func (in *instance) refillFuel() {
 	if remaining < 0 {
 		in.abort(execution.RejectionFuelExhausted, "module exceeded its fuel limit")
 	}
+	in.countCacheMisses(remaining)
 	in.checkInstructionLimit()
 	slice := min(remaining, fuelSlice)
 	in.fuelReserve = remaining - slice

@@ -50,9 +50,16 @@ func (in *instance) countExcessInstructions() uint64 {
 
 // checkInstructionLimit charges the whole fuel limit for a run that it ends, so that a loop throttles its module.
 func (in *instance) checkInstructionLimit() {
-	if limit := in.module.instructionLimit; in.invocation.LimitsInstructions && in.countExcessInstructions() > limit {
-		in.guestFuel, in.fuelReserve = int64(in.countExcessInstructions()), 0
-		in.fuel.Set(0)
+	limit := in.module.instructionLimit
+	hasExcessInstructions := in.invocation.LimitsInstructions && in.countExcessInstructions() > limit
+	if !hasExcessInstructions && in.cacheMissCount <= limit/instructionsPerCacheMiss {
+		return
+	}
+	in.guestFuel, in.fuelReserve = int64(in.countExcessInstructions()), 0
+	in.fuel.Set(0)
+	if hasExcessInstructions {
 		in.abort(execution.RejectionFuelExhausted, "module exceeded its limit of %d instructions, which //quorate:instruction-limit sets", limit)
 	}
+	in.abort(execution.RejectionFuelExhausted, "module exceeded its limit of %d cache misses, which grows with //quorate:instruction-limit",
+		limit/instructionsPerCacheMiss)
 }

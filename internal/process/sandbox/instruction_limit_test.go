@@ -12,7 +12,6 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/sandbox"
 	"github.com/nivara-health/quorate/internal/testmodules/echo"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 var buildCacheMiss = buildOnce("testdata/cachemiss", sandbox.Limits{})
@@ -55,27 +54,45 @@ func TestLargestFeeScheduleFitsTheDefaultInstructionLimit(t *testing.T) {
 			fmt.Fprintf(&fees, `,{"procedure_code":"%05d","fee_cents":1}`, code)
 		}
 		invocation := module.newInvocation(t, "set_fees", `{"fees":[`+fees.String()[1:]+`]`+date+`}`)
-		invocation.ReferenceAccess = execution.ReferenceAccessFull
+		invocation.ReferenceAccess, invocation.LimitsCacheMisses = execution.ReferenceAccessFull, true
 		outcome, err := module.Invoke(invocation, host)
 		require.NoError(t, err)
 		require.Nil(t, outcome.Rejection)
 		require.Zero(t, outcome.ExcessInstructionCount)
+		require.Less(t, outcome.CacheMissCount, sandbox.DefaultInstructionLimit/1000)
 	}
+}
+
+func runLoopOverLargeInput(t testing.TB, module testModule) execution.Outcome {
+	invocation := module.newInvocation(t, "follow_indexes", `{"id": "s1", "padding": "`+strings.Repeat("x", 500_000)+`"}`)
+	invocation.FuelLimit, invocation.LimitsCacheMisses = sandbox.DefaultInstructionLimit*3, true
+	outcome, err := module.Invoke(invocation, newMemoryHost())
+	require.NoError(t, err)
+	require.Equal(t, execution.RejectionFuelExhausted, outcome.Rejection.GetCode())
+	return outcome
 }
 
 func TestInstructionLimitEndsALoopOverALargeInput(t *testing.T) {
 	module := loadModule(t, sharedLoader, buildCacheMiss)
-	invocation := module.newInvocation(t, "follow_indexes", `{"id": "s1", "padding": "`+strings.Repeat("x", 500_000)+`"}`)
-	invocation.FuelLimit = sandbox.DefaultInstructionLimit * 2
-	outcome, err := module.Invoke(invocation, newMemoryHost())
-	require.NoError(t, err)
-	require.Equal(t, execution.RejectionFuelExhausted, outcome.Rejection.GetCode())
-	knownbug.ExpectFailure(t, "loop_over_large_input", func() error {
-		if !strings.Contains(outcome.Rejection.Message, "instruction-limit") {
-			return fmt.Errorf("the loop consumed %d fuel without reaching its instruction limit", outcome.ConsumedFuel)
-		}
-		return nil
-	})
+	outcome := runLoopOverLargeInput(t, module)
+	require.Contains(t, outcome.Rejection.Message, "4000000 cache misses")
+	require.GreaterOrEqual(t, outcome.ConsumedFuel, sandbox.DefaultInstructionLimit*3)
+}
+
+// The first run leaves marks in the instance that the others use.
+func TestCacheMissCountDoesNotDependOnEarlierRuns(t *testing.T) {
+	module := loadModule(t, sharedLoader, buildCacheMiss)
+	countMisses := func(fuelLimit uint64, limitsCacheMisses bool) uint64 {
+		invocation := module.newInvocation(t, "follow_indexes", `{"id": "s1"}`)
+		invocation.FuelLimit, invocation.LimitsCacheMisses = fuelLimit, limitsCacheMisses
+		outcome, err := module.Invoke(invocation, newMemoryHost())
+		require.NoError(t, err)
+		return outcome.CacheMissCount
+	}
+	expected := countMisses(3_500_000, true)
+	require.Positive(t, expected)
+	require.Zero(t, countMisses(10_000_000, false))
+	require.Equal(t, expected, countMisses(3_500_000, true))
 }
 
 // busyCalleeHost answers each call as if the callee had used 30% of the default instruction limit.
@@ -95,6 +112,22 @@ func TestInstructionLimitIncludesCallees(t *testing.T) {
 	}
 }
 
+// missingCalleeHost answers each call as if the callee had used 30% of the default limit on cache misses.
+type missingCalleeHost struct{ memoryHost }
+
+func (*missingCalleeHost) Call(_, request []byte, _ uint64) (execution.Outcome, error) {
+	return execution.Outcome{Result: request, CacheMissCount: 1_200_000}, nil
+}
+
+func TestCacheMissLimitIncludesCallees(t *testing.T) {
+	module := loadModule(t, sharedLoader, buildCaller)
+	for callCount, expectedCode := range map[int]string{3: "", 4: execution.RejectionFuelExhausted} {
+		outcome, err := module.Invoke(module.newInvocation(t, "echo", fmt.Sprintf(`{"id":"1","call_count":%d}`, callCount)), &missingCalleeHost{})
+		require.NoError(t, err)
+		require.Equal(t, expectedCode, outcome.Rejection.GetCode())
+	}
+}
+
 func TestInstructionLimitAppliesFromProtocol4(t *testing.T) {
 	for protocolVersion, expectedCode := range map[uint32]string{version.Third: "", version.Fourth: execution.RejectionFuelExhausted} {
 		p := newEchoPartition(t)
@@ -108,5 +141,13 @@ func BenchmarkLoopOfCacheMisses(b *testing.B) {
 	module := loadModule(b, sharedLoader, buildCacheMiss)
 	for b.Loop() {
 		runCacheMissLoop(b, module, true)
+	}
+}
+
+// BenchmarkLoopOverLargeInput times that loop until its cache misses end it. Its target is 2 s.
+func BenchmarkLoopOverLargeInput(b *testing.B) {
+	module := loadModule(b, sharedLoader, buildCacheMiss)
+	for b.Loop() {
+		runLoopOverLargeInput(b, module)
 	}
 }

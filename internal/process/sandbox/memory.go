@@ -18,12 +18,14 @@ import (
 // of the mapping is zero.
 type linearMemory struct {
 	mapping []byte
-	// cards is the card table, at the start of mapping.
+	// cards is the card table and the line table, at the start of mapping. The line table is not reset between invocations.
 	cards []byte
 	// guest is the memory that the guest can address now. It follows cards.
 	guest []byte
 	// written holds the ranges that collectWritten has found, until they are restored.
 	written []byteRange
+	// peakGuestBytes is the greatest length that guest has had.
+	peakGuestBytes int
 	// isResizing makes Reallocate keep the length of guest.
 	isResizing bool
 }
@@ -53,6 +55,7 @@ func (m *linearMemory) Reallocate(size uint64) []byte {
 		return nil
 	}
 	m.guest = m.mapping[len(m.cards):size]
+	m.peakGuestBytes = max(m.peakGuestBytes, len(m.guest))
 	return m.mapping[:size:size]
 }
 

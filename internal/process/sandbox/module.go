@@ -48,6 +48,7 @@ type compiledModule struct {
 	code             wazero.CompiledModule
 	globalExports    []string
 	reservedBytes    int
+	lineTableOffset  int
 	memoryLimitPages uint32
 	fuelLimit        uint64
 	instructionLimit uint64
@@ -76,6 +77,7 @@ func compileModule(ctx context.Context, artifact *wire.Artifact, instrumented *r
 		options:          options,
 		globalExports:    instrumented.GlobalExports,
 		reservedBytes:    instrumented.ReservedBytes,
+		lineTableOffset:  instrumented.LineTableOffset,
 		memoryLimitPages: artifact.MemoryLimitPages,
 		fuelLimit:        artifact.FuelLimit,
 		instructionLimit: parseInstructionLimit(artifact.Wasm),

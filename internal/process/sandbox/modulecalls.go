@@ -22,6 +22,7 @@ func (in *instance) handleCallStruct(stack []uint64) {
 	outcome, err := host.Call(imported.name, request, max(uint64(in.fuelReserve)+in.fuel.Get(), 1))
 	in.fuelReserve -= int64(outcome.ConsumedFuel)
 	in.guestFuel -= int64(outcome.ConsumedFuel) - int64(outcome.ExcessInstructionCount)
+	in.cacheMissCount += outcome.CacheMissCount
 	in.abortOnError(err)
 	if in.refillFuel(); outcome.Rejection != nil {
 		code, message := outcome.Rejection.Code, outcome.Rejection.Message

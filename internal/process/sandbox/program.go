@@ -96,7 +96,7 @@ func (p *instancePool) invokeInSlot(
 	outcome, err := in.call(in.invokeExport, invocation, host, fuelLimit)
 	outcome.ConsumedFuel = fuelLimit - uint64(max(in.fuelReserve+int64(in.fuel.Get()), 0))
 	outcome.ConsumedFuel += uint64(len(in.memory.guest)-len(in.module.image.memory)) * grownByteFuel
-	outcome.ExcessInstructionCount = in.countExcessInstructions()
+	outcome.ExcessInstructionCount, outcome.CacheMissCount = in.countExcessInstructions(), in.cacheMissCount
 	if err == nil && outcome.Rejection == nil && !in.isFinished {
 		outcome.Rejection = &wire.Rejection{Code: execution.RejectionHandlerError, Message: "module returned without calling finish"}
 	}

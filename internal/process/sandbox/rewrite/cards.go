@@ -40,6 +40,8 @@ type markTracker struct {
 	locals    map[int64]symbol
 	marks     []mark
 	baseCount int
+	// hasLineMark has the bases of the loads that have marked their line.
+	hasLineMark map[int]bool
 	// The first pinnedBytes at frame, the value of frameLocal, are marked for the whole function.
 	frame                   symbol
 	frameLocal, pinnedBytes int64

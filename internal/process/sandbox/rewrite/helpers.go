@@ -37,6 +37,7 @@ func (l *layout) buildCopyHelper() []byte {
 	l.emitAddress(a, operandLocal)
 	a.emitLocals(lengthLocal)
 	a.emit(opMemoryCopy)
+	l.emitLineMark(a, operandLocal)
 	return endBulkHelper(a)
 }
 

@@ -35,7 +35,7 @@ func (l *layout) instrumentFunction(f *function, buffer []byte) []byte {
 		assembler:    assembler{buffer[:0]},
 		layout:       l,
 		function:     f,
-		tracker:      markTracker{locals: map[int64]symbol{}},
+		tracker:      markTracker{locals: map[int64]symbol{}, hasLineMark: map[int]bool{}},
 		depthLocal:   int64(f.parameterCount),
 		firstScratch: int64(f.parameterCount + 1 + len(f.localTypes)),
 	}
@@ -50,8 +50,12 @@ func (l *layout) instrumentFunction(f *function, buffer []byte) []byte {
 		if in.needsProbe && current == (instruction{opLocalGet, f.frameLocal}) {
 			in.emitInstruction(instruction{opProbeFrame, 0})
 		}
+		if current.opcode.isLoad() && in.tracker.needsLineMark() {
+			in.emitMarkedLoad(current)
+		} else {
+			in.emitInstruction(current)
+		}
 		in.tracker.track(current)
-		in.emitInstruction(current)
 		if current.opcode == opLoop {
 			in.emitWith(opI64Const, loopCosts[index])
 			in.emitCharge(&in.assembler, in.getScratch(typeI64))
@@ -103,6 +107,10 @@ func (in *instrumenter) emitFrameJoin() {
 
 func (in *instrumenter) getScratch(valueType byte) int64 {
 	return in.firstScratch + int64(typeI32-valueType)
+}
+
+func (in *instrumenter) getAddressScratch() int64 {
+	return in.firstScratch + int64(len(scratchTypes)) - 1
 }
 
 // emitEntry charges fuel and call depth, and tests both with one branch.
@@ -216,7 +224,7 @@ func (in *instrumenter) emitStore(store instruction) {
 		in.emitWith(store.opcode, in.relocateOffset(store.immediate))
 		return
 	}
-	addressLocal := in.firstScratch + int64(len(scratchTypes)) - 1
+	addressLocal := in.getAddressScratch()
 	in.emitWith(opLocalSet, in.getScratch(valueType))
 	in.emitWith(opLocalTee, addressLocal)
 	in.emitLocals(in.getScratch(valueType))

@@ -2,7 +2,7 @@
 // deterministically, within limits, and can be reset cheaply.
 //
 // The output meters fuel and call depth, canonicalizes NaNs, records its writes
-// in a card table and exports its mutable globals. The rewriter checks every
+// in a card table and its loads in a line table, and exports its mutable globals. The rewriter checks every
 // index, so that guest code cannot name what it adds; type checking is left to
 // the engine that compiles the output.
 //
@@ -68,16 +68,16 @@ type Module struct {
 	Imports []Import
 	// GlobalExports names the input's mutable globals.
 	GlobalExports []string
-	// ReservedBytes of linear memory hold the card table. Guest address 0 follows them.
-	ReservedBytes int
+	// ReservedBytes of linear memory hold the card table and, from LineTableOffset, the line table. Guest address 0 follows them.
+	ReservedBytes, LineTableOffset int
 	// ReplacesRandom reports whether the input named a runtime.rand function, which now calls RandomImport.
 	ReplacesRandom bool
 }
 
 // layout holds the indices and addresses that instrumented code refers to.
 type layout struct {
-	reservedBytes int64
-	fuelGlobal    int64
+	reservedBytes, lineTableOffset int64
+	fuelGlobal                     int64
 	// firstDepthType begins a copy of the input's types with the call depth as last parameter.
 	firstDepthType     int64
 	checkpointFunction int64
@@ -96,8 +96,11 @@ func Instrument(wasm []byte, memoryLimitPages uint32) (*Module, error) {
 		return nil, fmt.Errorf("memory limit of %d pages is out of range [%d, %d]",
 			memoryLimitPages, max(m.initialPages, 1), MaxMemoryPages)
 	}
+	cardTableBytes := (int64(memoryLimitPages) + CardBytes - 1) / CardBytes * PageBytes
 	l := &layout{
-		reservedBytes:      (int64(memoryLimitPages) + CardBytes - 1) / CardBytes * PageBytes,
+		// An empty copy can mark the line after the last.
+		reservedBytes:      cardTableBytes + (int64(memoryLimitPages)/LineBytes+1)*PageBytes,
+		lineTableOffset:    cardTableBytes,
 		fuelGlobal:         int64(len(m.globals)),
 		firstDepthType:     int64(len(m.types)),
 		checkpointFunction: int64(len(m.imports)),
@@ -113,7 +116,8 @@ func Instrument(wasm []byte, memoryLimitPages uint32) (*Module, error) {
 	globalExports := e.addGlobals()
 	return &Module{
 		Wasm: e.encodeModule(), Data: m.data, Imports: m.imports,
-		GlobalExports: globalExports, ReservedBytes: int(l.reservedBytes), ReplacesRandom: e.replacesRandom,
+		GlobalExports: globalExports, ReservedBytes: int(l.reservedBytes), LineTableOffset: int(cardTableBytes),
+		ReplacesRandom: e.replacesRandom,
 	}, nil
 }
 

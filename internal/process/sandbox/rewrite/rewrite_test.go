@@ -83,7 +83,7 @@ func runModule(module *Module, argument uint32) (run testRun, isValid bool) {
 		run.result = uint32(results[0])
 	}
 	memory, _ = instance.Memory().Read(0, instance.Memory().Size())
-	run.cards, run.after = memory[:module.ReservedBytes], memory[module.ReservedBytes:]
+	run.cards, run.after = memory[:module.LineTableOffset], memory[module.ReservedBytes:]
 	return run, true
 }
 
@@ -211,7 +211,7 @@ func TestOutputIsStable(t *testing.T) {
 			instruction{opI32Const, 1}, instruction{opLocalSet, counterLocal}, instruction{opBr, 0}, end, instruction{opUnreachable, 0}))
 	module, err := Instrument(buildModule(code), testMemoryPages)
 	require.NoError(t, err)
-	require.Equal(t, "58c0c7301b6034d0a331c6b4371923a1124999107cc4394a3871eeed097d9d17", fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
+	require.Equal(t, "c893e9836050bd04d547cdf4102bd91276e9b8f3959ec94b94ae4bfc4afc3885", fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
 }
 
 // drawWrite returns a store, copy or fill near the address in local 1.
