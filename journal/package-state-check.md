@@ -40,4 +40,4 @@ without the marks and reject valid runs, so it needs a second export and a proto
 
 A body without captured variables or dynamic calls can start only at the variables that it and its callees mention. Exempting only those would reject falsely: `view = table[1:3]` is written, and `table` is checked.
 So each variable whose type could overlap with them is exempt too (`hazard/memory_shape.go`). Any other body exempts its package and imports, as before. That includes the common struct with a `sync.Once` field whose method fills it.
-The marks in the rewriter remain the next thing to try for those, and for captured variables.
+The marks in the rewriter remain the next thing to try for those. Captured variables are now [registered by the build](bugs/indirect_write_passes_build.md).

@@ -33,9 +33,16 @@ one level of recursion, and the elements of a local slice or map that come from 
 **Beside a `sync.Once`.** The check omitted its whole package and the imports. It now [omits only what the body may write](../package-state-check.md), if the build can bound that. No fuel changes.
 `beside_once` in `TestRunThatChangesPackageStateIsRejected` fails without it, and `TestCoverageExemptsOnlyWhatTheBodyOfAOnceMayWrite` has the aliases that must stay exempt.
 
+**Captured variables and receivers.** They have no type at run time, so the build's overlay now wraps each closure and method value that initialization creates in a call that registers them (`hazard/captures.go`).
+The registry has weak pointers, so a temporary is neither kept nor walked. No node changes. Cases `captured`, `receiver` and `variable_receiver` fail without it.
+
+**Why no check at run time removes the rest.** A dependency's cache and its counter both change an integer in the image, and only the counter makes a result wrong. Rejecting both would commit a rejection for every use of a library
+such as protobuf. Excusing the writes inside a `sync.Once` misses a counter that its body allocates. Only a second run on the changed memory tells them apart, for that one input, and doubles the cost of each run that fills a cache.
+The replay of the tests makes that comparison. For the same reason the analysis must stay for that state, and with it `build_refuses_other_element`: which element a computed index selects is undecidable.
+
 **Open** for the state that this check [omits](../../docs/modules/writing.md#package-state). In the analysis, reflection, function values with several targets, forwarded callbacks, late assignments to a captured variable
 and `error` results were not attempted. [length_guard_hides_map_write](length_guard_hides_map_write.md) has the partial fix for spare capacity.
 
 **Tests.** In `internal/command/modulebuild/hazard`, `TestFindFollowsAssignmentsPastABreakOrAReturn`, `TestFindFollowsFunctionValues`, `TestFindFollowsStoresInterfacesLoopsAndRecursion` and `TestFindDistinguishesElements`
 fail without their fixes. In `internal/process/sandbox`, `TestRunThatChangesPackageStateIsRejected` has the forms that the analysis misses,
-and `TestIndirectWriteToACapturedVariableIsRejected` is the expected failure.
+and `TestIndirectWriteToAStructWithAOnceIsRejected` is the expected failure.

@@ -55,7 +55,11 @@ func CompileWasm(ctx context.Context, directory string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve output path: %w", err)
 	}
-	overlayPath, err := writeOverlay(filepath.Dir(outputPath), hazards.generateStateSources())
+	sources, err := hazards.generateStateSources()
+	if err != nil {
+		return nil, fmt.Errorf("generate the sources that list the package state: %w", err)
+	}
+	overlayPath, err := writeOverlay(filepath.Dir(outputPath), sources)
 	if err != nil {
 		return nil, fmt.Errorf("write the generated sources: %w", err)
 	}

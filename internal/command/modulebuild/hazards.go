@@ -27,13 +27,15 @@ type hazardReport struct {
 	resettablePaths  []string
 	ownPackages      []ownPackage
 	coverage         *hazard.Coverage
+	captures         map[*types.Package][]hazard.Capture
+	positions        *token.FileSet
 	instructionLimit uint64
 }
 
 // ownPackage is a package of the author's Go module.
 type ownPackage struct {
 	goPackage
-	scope *types.Scope
+	types *types.Package
 }
 
 // analyzeHazards leaves errors in the sources to the compiler.
@@ -45,9 +47,9 @@ func analyzeHazards(ctx context.Context, directory string) (*hazardReport, error
 	positions := token.NewFileSet()
 	imports := &packageImporter{checked: map[string]*types.Package{}, exportFiles: map[string]string{}}
 	imports.compiled = importer.ForCompiler(positions, "gc", imports.openExportFile)
-	var packages []*hazard.Package
+	var packages, ownSources []*hazard.Package
 	var ownPaths []string
-	report := &hazardReport{}
+	report := &hazardReport{positions: positions}
 	for _, current := range listed {
 		if current.Standard || current.isSDK() {
 			imports.exportFiles[current.ImportPath] = current.Export
@@ -56,11 +58,11 @@ func analyzeHazards(ctx context.Context, directory string) (*hazardReport, error
 		checked := current.checkTypes(positions, imports)
 		imports.checked[current.ImportPath], packages = checked.Types, append(packages, checked)
 		if current.Module.Main {
-			report.ownPackages = append(report.ownPackages, ownPackage{current, checked.Types.Scope()})
-			ownPaths = append(ownPaths, current.ImportPath)
+			report.ownPackages = append(report.ownPackages, ownPackage{current, checked.Types})
+			ownPaths, ownSources = append(ownPaths, current.ImportPath), append(ownSources, checked)
 		}
 	}
-	report.findings = hazard.Find(positions, packages)
+	report.findings, report.captures = hazard.Find(positions, packages), hazard.FindCaptures(ownSources)
 	if len(packages) > 0 {
 		report.resettablePaths = listResettablePaths(packages[len(packages)-1])
 		if report.instructionLimit, err = parseInstructionLimit(packages[len(packages)-1]); err != nil {

@@ -38,13 +38,16 @@ func init() {
 //go:embed statewalk/walk.go
 var stateWalkSource string
 
-// generateStateSources returns the content of each added file by its path.
-func (r *hazardReport) generateStateSources() map[string]string {
+//go:embed statewalk/capture.go
+var stateCaptureSource string
+
+// generateStateSources returns the content of each added or changed file by its path.
+func (r *hazardReport) generateStateSources() (map[string]string, error) {
 	sources, checkedCount := map[string]string{}, 0
 	for _, own := range r.ownPackages {
 		var exempt, checked strings.Builder
-		for _, name := range own.scope.Names() {
-			switch variable, isVariable := own.scope.Lookup(name).(*types.Var); {
+		for _, name := range own.types.Scope().Names() {
+			switch variable, isVariable := own.types.Scope().Lookup(name).(*types.Var); {
 			case isVariable && r.coverage.IsChecked(variable):
 				checkedCount++
 				fmt.Fprintf(&checked, "quorateWalker.VisitVariable(%q, &%s)\n", own.ImportPath+"."+name, name)
@@ -54,9 +57,18 @@ func (r *hazardReport) generateStateSources() map[string]string {
 		}
 		sources[filepath.Join(own.Dir, registrationFile)] =
 			fmt.Sprintf(registrationSource, own.Name, own.Module.Path+"/"+stateWalkDirectory, &exempt, &checked)
+		if own.Name == "main" {
+			sources[filepath.Join(own.Dir, registrationFile)] += "\nfunc init() { quorateStateWalk.EndCaptures() }\n"
+		}
+		if captures := r.captures[own.types]; len(captures) > 0 && r.coverage.ChecksCaptures(own.ImportPath) {
+			checkedCount++
+			if err := r.addCaptureSources(sources, own, captures); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if checkedCount == 0 {
-		return nil
+		return nil, nil
 	}
 	paths := r.coverage.ListTransparentPaths()
 	for index, path := range paths {
@@ -65,7 +77,8 @@ func (r *hazardReport) generateStateSources() map[string]string {
 	directory := filepath.Join(r.ownPackages[0].Module.Dir, stateWalkDirectory)
 	sources[filepath.Join(directory, "walk.go")] = stateWalkSource
 	sources[filepath.Join(directory, "transparency.go")] = fmt.Sprintf(transparencySource, strings.Join(paths, " || packagePath == "))
-	return sources
+	sources[filepath.Join(directory, "capture.go")] = stateCaptureSource
+	return sources, nil
 }
 
 // writeOverlay writes sources to outputDirectory, and returns the value for the go command's -overlay.

@@ -32,7 +32,7 @@ func TestRunThatChangesPackageStateIsRejected(t *testing.T) {
 		".failure": {"error_result"}, ".spare": {"spare_capacity"}, ".sequences": {"nested_slice"}, ".empty": {"map_insertion"},
 		".fees": {"map_deletion", "map_element", "map_pointer"}, ".codeSet": {"set_replacement"}, ".document": {"boxed_interface", "direct_interface"},
 		".total": {"big_integer"}, ".seeded": {"generator"}, ".table": {"array_end"}, "/sequence.last": {"other_package"},
-		"/lazy.count": {"beside_once"},
+		"/lazy.count": {"beside_once"}, ".captured": {"captured"}, ".service": {"receiver"}, ".sharedService": {"variable_receiver"},
 	} {
 		for _, name := range names {
 			checked, unchecked := runStateFunction(t, name, true), runStateFunction(t, name, false)
@@ -48,13 +48,14 @@ func TestRunThatChangesPackageStateIsRejected(t *testing.T) {
 func TestRunThatLeavesCheckedStateUnchangedIsAccepted(t *testing.T) {
 	for _, name := range []string{
 		"computed_index", "template_copy", "clone", "append", "undone_write", "collection", "exempted_package", "once", "standard_library",
+		"captured_constant",
 	} {
 		assert.Nil(t, runStateFunction(t, name, true).Rejection, name)
 	}
 }
 
-func TestIndirectWriteToACapturedVariableIsRejected(t *testing.T) {
-	outcome := runStateFunction(t, "captured", true)
+func TestIndirectWriteToAStructWithAOnceIsRejected(t *testing.T) {
+	outcome := runStateFunction(t, "unchecked", true)
 	knownbug.ExpectFailure(t, "indirect_write_passes_build", func() error {
 		if outcome.Rejection == nil {
 			return errors.New("the run has a result, expected a rejection")

@@ -22,6 +22,8 @@ type Coverage struct {
 	// isTransparent marks the packages whose variables and struct types are checked. Unnamed types have the path "".
 	isTransparent map[string]bool
 	isExempt      map[types.Object]bool
+	// hasLazyVariables marks the packages with a variable that the body of a sync.Once may write.
+	hasLazyVariables map[string]bool
 }
 
 // NewCoverage checks the packages of ownPaths, except for resettablePaths and for the variables that those write.
@@ -29,7 +31,7 @@ type Coverage struct {
 // If that is unknown, it exempts the body's package and its imports.
 // Each of packages follows its imports.
 func NewCoverage(packages []*Package, findings []Finding, ownPaths, resettablePaths []string) *Coverage {
-	c := &Coverage{isTransparent: map[string]bool{"": true}, isExempt: map[types.Object]bool{}}
+	c := &Coverage{isTransparent: map[string]bool{"": true}, isExempt: map[types.Object]bool{}, hasLazyVariables: map[string]bool{}}
 	for _, path := range transparentStandardPaths {
 		c.isTransparent[path] = true
 	}
@@ -55,7 +57,7 @@ func NewCoverage(packages []*Package, findings []Finding, ownPaths, resettablePa
 				isLazy[imported] = true
 			}
 		} else if slices.Contains(ownPaths, path) && !slices.Contains(resettablePaths, path) {
-			c.isTransparent[path] = true
+			c.isTransparent[path], c.hasLazyVariables[path] = true, len(variables) > 0
 			if current.Types.Name() == "main" {
 				c.isTransparent["main"] = true // Its path in package reflect.
 			}
@@ -103,6 +105,11 @@ func (c *Coverage) ListTransparentPaths() []string { return slices.Sorted(maps.K
 func (c *Coverage) IsChecked(variable *types.Var) bool {
 	path := getPackagePath(variable)
 	return isPackageLevel(variable) && c.isTransparent[path] && !slices.Contains(transparentStandardPaths, path) && !c.isExempt[variable]
+}
+
+// ChecksCaptures reports whether the check begins at the captures of the author's package with path. One may share memory with a lazy variable.
+func (c *Coverage) ChecksCaptures(path string) bool {
+	return c.isTransparent[path] && !c.hasLazyVariables[path]
 }
 
 // IsLeftToSandbox reports whether finding is an indirect write that the check detects if it happens.

@@ -50,6 +50,7 @@ func listState() {
 	for _, visitVariables := range append(exemptVisitors, checkedVisitors...) {
 		visitVariables(walker)
 	}
+	visitCaptures(walker)
 }
 
 // VisitVariable reports the memory that is reachable from pointer, unless name is empty.

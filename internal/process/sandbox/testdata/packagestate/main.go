@@ -103,6 +103,25 @@ func newCapturingFunction() func() {
 	return func() { steps[0](captured) }
 }
 
+// newScratchFunction has a captured variable that no run changes, and a closure in each run.
+func newScratchFunction(steps ...int) func() {
+	slices.SortFunc(steps, func(a, b int) int { return a - b + len(steps) })
+	return func() { sum := 0; func() { sum += append(steps, 1)[0] }() }
+}
+
+type service struct{ node node }
+
+func (s *service) advance() { steps[0](&s.node) }
+
+var (
+	sharedService service
+	// The check enters no struct with a sync.Once.
+	lazyHolder struct {
+		_    sync.Once
+		node node
+	}
+)
+
 var functions = map[string]func(){
 	"function_slice":     func() { steps[0](state) },
 	"forwarded_callback": func() { forwardStep((*node).advance) },
@@ -124,32 +143,36 @@ var functions = map[string]func(){
 			first, second = second, state
 		}
 	},
-	"cycle":            func() { steps[0](state.peer) },
-	"error_result":     func() { getFailure().(*url.Error).Op = "a" },
-	"spare_capacity":   func() { incrementFirst(spare) },
-	"nested_slice":     func() { slices.Sort(getAlias(sequences)[0]) },
-	"map_insertion":    func() { getAlias(empty)["a"] = 0 },
-	"map_deletion":     func() { delete(getAlias(fees), 4000) },
-	"map_element":      func() { getAlias(fees)[4000] = nil },
-	"set_replacement":  func() { delete(getAlias(codeSet), 5); getAlias(codeSet)[9000] = struct{}{} },
-	"map_pointer":      func() { fees[4000].advance() },
-	"boxed_interface":  func() { reflect.ValueOf(document["boxed"]).Index(0).SetInt(2) },
-	"direct_interface": func() { steps[0](document["direct"].(struct{ n *node }).n) },
-	"big_integer":      func() { getAlias(total).SetInt64(2) },
-	"generator":        func() { reflect.ValueOf(seeded).Interface().(*rand.Rand).Int() },
-	"array_end":        func() { getAlias(&table)[len(table)-1] = 1 },
-	"other_package":    sequence.Advance,
-	"beside_once":      lazy.CountRate,
-	"rejection":        func() { steps[0](state) },
-	"captured":         newCapturingFunction(),
+	"cycle":             func() { steps[0](state.peer) },
+	"error_result":      func() { getFailure().(*url.Error).Op = "a" },
+	"spare_capacity":    func() { incrementFirst(spare) },
+	"nested_slice":      func() { slices.Sort(getAlias(sequences)[0]) },
+	"map_insertion":     func() { getAlias(empty)["a"] = 0 },
+	"map_deletion":      func() { delete(getAlias(fees), 4000) },
+	"map_element":       func() { getAlias(fees)[4000] = nil },
+	"set_replacement":   func() { delete(getAlias(codeSet), 5); getAlias(codeSet)[9000] = struct{}{} },
+	"map_pointer":       func() { fees[4000].advance() },
+	"boxed_interface":   func() { reflect.ValueOf(document["boxed"]).Index(0).SetInt(2) },
+	"direct_interface":  func() { steps[0](document["direct"].(struct{ n *node }).n) },
+	"big_integer":       func() { getAlias(total).SetInt64(2) },
+	"generator":         func() { reflect.ValueOf(seeded).Interface().(*rand.Rand).Int() },
+	"array_end":         func() { getAlias(&table)[len(table)-1] = 1 },
+	"other_package":     sequence.Advance,
+	"beside_once":       lazy.CountRate,
+	"rejection":         func() { steps[0](state) },
+	"captured":          newCapturingFunction(),
+	"receiver":          new(service).advance,
+	"variable_receiver": sharedService.advance,
+	"unchecked":         func() { steps[0](&lazyHolder.node) },
 
-	"computed_index":   func() { rows := [][]int{spare, {1}}; rows[len(rows)-1][0]++ },
-	"clone":            func() { cloneNode(state).advance() },
-	"append":           func() { _ = append(getAlias(spare), 5) },
-	"undone_write":     func() { alias := getAlias(state); alias.step++; alias.step-- },
-	"collection":       func() { newFees(); runtime.GC() },
-	"exempted_package": func() { reflect.ValueOf(caches[0]).Interface().(*cache.Cache).Use() },
-	"once":             func() { lazy.GetRate() },
+	"captured_constant": newScratchFunction(make([]int, 2, 3)...),
+	"computed_index":    func() { rows := [][]int{spare, {1}}; rows[len(rows)-1][0]++ },
+	"clone":             func() { cloneNode(state).advance() },
+	"append":            func() { _ = append(getAlias(spare), 5) },
+	"undone_write":      func() { alias := getAlias(state); alias.step++; alias.step-- },
+	"collection":        func() { newFees(); runtime.GC() },
+	"exempted_package":  func() { reflect.ValueOf(caches[0]).Interface().(*cache.Cache).Use() },
+	"once":              func() { lazy.GetRate() },
 	"template_copy": func() {
 		copied := template
 		if copied.counts == nil {
