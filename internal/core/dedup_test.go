@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func requireSameRecord(t *testing.T, expected, actual state.Result) {
@@ -54,6 +56,19 @@ func TestIDWithAnotherRequestConflicts(t *testing.T) {
 	c.deliverAll()
 	require.Equal(t, wire.Code_CODE_ID_CONFLICT, c.submit(other).Code)
 	require.Equal(t, "1", c.formatResult(c.submit(coretest.NewCommand(command.Id, "add:a/2:a", "a/2"))), "an ID is scoped to its home")
+}
+
+func TestIDWithAnotherHomeConflicts(t *testing.T) {
+	c := newTestCluster(t, 0, 1)
+	command := c.newCommand("add:a/1:a", "a/1")
+	require.Equal(t, "1", c.formatResult(c.submit(command)))
+	result := c.submit(coretest.NewCommand(command.Id, "add:b/1:a", "b/1"))
+	knownbug.ExpectFailure(t, "same_id_other_home_runs_again", func() error {
+		if result.Code != wire.Code_CODE_ID_CONFLICT {
+			return fmt.Errorf("the second request has code %v, expected a conflict", result.Code)
+		}
+		return nil
+	})
 }
 
 func TestInvalidCommandsAreRefused(t *testing.T) {

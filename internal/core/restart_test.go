@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // runBesideCounter runs script while the rows "first" and "second" of b/1 name other entities after each message.
@@ -186,4 +188,26 @@ func TestStarvingCommandCommitsSendsAndIntentsOnce(t *testing.T) {
 	require.Len(t, readPairs(c.partitions[1].store, state.PendingPrefix, state.PendingPrefix+1), 1)
 	require.Empty(t, readPairs(c.partitions[0].store, state.PendingPrefix, state.PendingPrefix+1))
 	c.requireNoSends()
+}
+
+// The 64 declared rows exceed what an attempt carries, and the run reads 20 of them in a random order.
+func TestLargeDeclaredRowsInRandomOrderCostFewRestarts(t *testing.T) {
+	c := newTestCluster(t, 0, 1)
+	for index := range coretest.WideRowCount {
+		c.run(fmt.Sprintf("fill:a/1:%d:200000", index), "a/1")
+	}
+	var steps []string
+	for _, index := range rand.New(rand.NewPCG(2, 0)).Perm(coretest.WideRowCount)[:20] {
+		steps = append(steps, fmt.Sprint("add:a/1:", index))
+	}
+	command := c.newCommand(strings.Join(steps, " ")+" fail:a/1", "a/1", "b/1")
+	command.Handler = "wide"
+	lastNumber := c.partitions[0].metadata.LastAttemptNumber
+	require.Equal(t, "rejected", c.formatResult(c.execute(command)))
+	knownbug.ExpectFailure(t, "declared_rows_restart_attempts", func() error {
+		if attemptCount := c.partitions[0].metadata.LastAttemptNumber - lastNumber; attemptCount > 6 {
+			return fmt.Errorf("the command took %d attempts, expected at most 6", attemptCount)
+		}
+		return nil
+	})
 }

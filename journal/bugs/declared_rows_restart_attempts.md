@@ -9,3 +9,6 @@
 **Cost.** Such a restart may carry 7 MiB that nobody reads. A handler that declares much more than 8 MiB and reads it at random can still need a restart for many of its rows.
 
 **Test.** `TestLargeDeclaredRowsCostFewRestarts` in `internal/core` failed before the fix, with 47 attempts. The script passes in 0.12 s, with 4 MiB archived.
+
+**Open** for that random order. With 64 declared rows of 200 KB, five random orders of 20 took 11 to 16 attempts. The decider learns of one missing row in each run, and an attempt cannot bring all, so some order defeats every choice of rows.
+Bringing none after a few misses would log fewer bytes, but restart for every row. `TestLargeDeclaredRowsInRandomOrderCostFewRestarts` is the expected failure.

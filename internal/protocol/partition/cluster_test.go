@@ -70,6 +70,8 @@ type testGroup struct {
 }
 
 type testReplica struct {
+	// corruptsResults changes the result of each run of a handler.
+	corruptsResults bool
 	*Partition
 	group        *testGroup
 	store        *kvtest.Store
@@ -182,7 +184,7 @@ func (c *testCluster) startNode(node group.NodeID) {
 		replica.Partition = New(Config{
 			ID: group.ID(id), NodeID: node, Cluster: c.config, Loop: process.NewLoop("apply"), Store: replica.store, CommittedStore: &replica.committedStore, Replica: replica,
 			Signer:  c.keys.GetSigner(node),
-			Network: testNetwork{c, node}, Loader: coretest.Loader{}, NewExecutor: dispatcher.NewExecutor, Logger: logger,
+			Network: testNetwork{c, node}, Loader: replicaLoader{replica: replica}, NewExecutor: dispatcher.NewExecutor, Logger: logger,
 			Frontier: c.frontier, ListReplicas: func(id group.ID) []group.NodeID { return c.groups[id].status.Voters },
 			ReadLog: replica.readLog, NewScratchStore: func() kv.Store { return replica.store.Clone() },
 			ReadTrustedClock:   func() (int64, bool) { return c.GetUnixNanos(), !c.isClockUntrusted },
