@@ -57,6 +57,10 @@ func TestAddedNodeHonorsRevocationAndRemovedNodeIsRefused(t *testing.T) {
 	// Its certificate and the cluster secret stay valid, and with an empty disk it does not know of its removal.
 	cluster.runClientCommand(t, 0, "cluster", "remove", "n4")
 	added.stopWithSignal(syscall.SIGTERM)
+	waitUntil(t, func() error {
+		paths, _ := filepath.Glob(filepath.Join(cluster.directory, "archive", "founders", "*.removed", "*"))
+		return checkContains(strings.Join(paths, " "), "0000000000000004")
+	})
 	require.NoError(t, os.RemoveAll(filepath.Join(cluster.directory, "n4")))
 	require.NoError(t, os.Rename(configPath+".removed", configPath))
 	removed := startInBackground(t, newCommand(t, "node", "--config", configPath))

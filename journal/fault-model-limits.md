@@ -29,3 +29,12 @@ An argument stands if it gives two executions that the deciding node cannot tell
 
 The fault model states each limit once. Their tests call `knownbug.ExpectLimit`, so a change that moves a boundary is noticed. They get no more special cases.
 An archive in several locations should remove `K2`, `K5` and `unrecorded_pause` for the loss of any one.
+
+## A later pass
+
+| Name | Result |
+|---|---|
+| [`K1`](bugs/K1.md), [`K4`](bugs/K4.md) | Narrowed, because a cold start now waits for the archive. The clocks of one node's neighbors were not attempted. |
+| [`K6`](bugs/K6.md) | Narrowed by the node's own wall clock. |
+| [`K17`](bugs/K17.md), [`revoked_token_after_split`](bugs/revoked_token_after_split.md) | Narrowed by records in the archive, which both arguments had not counted as an input. |
+| `K16` | Not attempted. The verifier needs another input, which would be a new feature. |

@@ -56,3 +56,5 @@ The same remains for an original that answers only after the restored nodes have
 
 The original's later commands are lost, and a retry of one on the restored cluster runs there. Only that run pays.
 `TestOriginalWithoutItsArchivePaysNothingAfterTheMatchedPeriod` has this as an expected failure.
+
+An original that has a cold start without the archive [no longer serves](old_disks_serve_while_archive_unreadable.md), so the limit needs one whose majorities keep running.

@@ -19,3 +19,10 @@ a later removal. A peer without a renewed lease may have missed its peers' new U
 
 **Test:** `TestRemovedNodeIsNoPeerAfterTheLossOfTheDataDirectory` in `internal/process/daemon`. `TestCloneIsRefusedWhileItsUnreachableOriginalIsHeard`,
 `TestProcessThatItsCurrentAddressDoesNotConfirmIsRefused` and the expected failure `TestLimitCloneOfACutOffNodeIsAccepted` in `internal/process/transport`.
+
+## Removals in the archive
+
+The control group's leader records each removed node in the archive, and a node without a topology reads those before it starts. A machine with only an old config thus accepts a removed node only while it
+cannot read the archive, or if the record is not written yet. Clones are as before. **Cost:** Such a start waits up to 3 s for a silent archive.
+
+**Test:** `TestMachineWithOnlyItsConfigReadsTheRemovedNodesFromTheArchive` in `internal/process/daemon`, and `TestAddedNodeHonorsRevocationAndRemovedNodeIsRefused` in `e2e` for the record.

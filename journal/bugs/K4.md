@@ -68,7 +68,7 @@ that the epoch has run, and refuses only IDs that have no receipt.
 
 ## What remains
 
-- Slow clocks admit a second run if no replica's process runs both before and after their correction, and the archive is absent, unreadable or without a lost entry after the cold start's time. The nodes
+- Slow clocks admit a second run if no replica's process runs both before and after their correction, and the archive has no readable lost entry after the cold start's time. The nodes
   then have the disks, clocks, archive and requests of a correct boot followed by a new command, so no rule of theirs can differ. `TestLimitSlowClocksThatAreNeverCorrectedAdmitASecondRun` shows it.
 - The same holds for lost commands that an archive's backlog lacked, and while the only replica that knows the epoch's age is unreachable.
 - Discarded entries that are over 5 minutes ahead of both the restore command and the restored nodes do not move the fence. That equals a restore out of a future log time.

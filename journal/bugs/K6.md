@@ -35,5 +35,13 @@ A pause of all nodes costs neither.
 
 **Tests:** `TestDetectedRevertOfMemoryLosesNoAcknowledgedEntry`, `TestLeaderReplicatesNothingAfterADetectedAbsence` and `internal/process/transport/absence_test.go`. No virtual machine was reverted.
 
-**Still open:** a shorter revert, and one after which the node meets only peers whose processes had never reached it, or that run an earlier release. Wall clocks could show the second,
-but one peer with a wrong clock must not end every other node's votes. That has not been tried.
+## Peers that have restarted since the snapshot
+
+Their processes have no record of the reverted one. A peer's wall clock must not decide, since one wrong clock would end every other node's votes. The own wall clock can: once the machine has corrected it,
+it shows a gap that the running time lacks. A step of all clocks or a suspension of all machines shows the same, so the gap counts only at the first handshake with a process that began during it.
+
+**Cost:** After a forward step of over 2 minutes, the first contact with a process that began within that much before the step costs a rejoin.
+
+**Test:** `TestGapOfTheWallClockIsAnAbsenceBesideAProcessThatBeganMeanwhile`. No virtual machine was reverted.
+
+**Still open:** a shorter revert, and one after which the node meets only peers that began after it, that had never reached it, or that run an earlier release, or meets them before its clock is corrected.

@@ -19,3 +19,10 @@ still fails.
 
 **Test:** `TestDistributionIsConfirmedOnlyByMoreThanHalfOfTheNodes` and the expected failure `TestLimitLargerSideOfASplitAcceptsARevokedToken`, in
 `internal/protocol/node`.
+
+## Through the archive
+
+The argument assumed that the archive is no input. It [records each revocation](unarchived_revocation_is_revived.md), so a node that hears no control leader now reads those records every 10 s, and so does that leader while any node is down.
+They only restrict tokens, so no lease depends on them. The limit remains if either side lacks the archive.
+
+**Cost:** One listing in 10 s for each such node. **Test:** `TestHalfOfTheNodesLearnOfARevocationThroughTheArchive` in `internal/process/daemon`.

@@ -105,7 +105,7 @@ func (h *host) startSynchronizing() (stop func()) {
 	// Each task has its own goroutine, so that an unavailable partition 0 does not delay a revocation.
 	for name, task := range map[string]func(context.Context) error{
 		"tokens": h.synchronizeCredentials, "operator actions": h.forwardActions, "removed nodes": h.recordRemovals,
-		"archived revocations": h.access.recordIfLeading,
+		"archived revocations": h.access.recordIfLeading, "revocations in a split": h.access.applyRecordsIfSplit,
 	} {
 		running.Go(func() {
 			for hasFailed := false; ctx.Err() == nil; {

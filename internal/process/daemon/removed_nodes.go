@@ -1,13 +1,15 @@
 package daemon
 
 // A node with an empty data directory takes its peers from its config, which may list nodes that have since been
-// removed. It therefore keeps their IDs beside its config, and refuses them after such a start.
+// removed. It therefore keeps their IDs beside its config, and refuses them after such a start. A new machine, or
+// one that has missed a removal, reads them from the archive.
 
 import (
 	"context"
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -15,7 +17,11 @@ import (
 	"github.com/nivara-health/quorate/internal/library/jsonfile"
 )
 
-const removedNodesSuffix = ".removed-peers"
+const (
+	removedNodesSuffix = ".removed-peers"
+	// archivedRemovalsTimeout bounds the delay of a start while the archive is unreachable.
+	archivedRemovalsTimeout = 3 * time.Second
+)
 
 // removedNodes is the content of the file.
 type removedNodes struct {
@@ -37,8 +43,20 @@ func (i *instance) refuseRemovedNodes() error {
 		return nil
 	}
 	err := i.loadRemovedIDs()
+	i.removedIDs = append(i.removedIDs, i.listArchivedRemovals()...)
 	i.transport.SetAddresses(i.listAddresses(i.config.Cluster.Nodes))
 	return err
+}
+
+// listArchivedRemovals omits this node, which learns of its own removal from its peers.
+func (i *instance) listArchivedRemovals() []group.NodeID {
+	ctx, cancel := context.WithTimeout(context.Background(), archivedRemovalsTimeout)
+	defer cancel()
+	ids, err := i.ledgerArchive.ListRemovedNodes(ctx, i.config.Cluster.ID)
+	if err != nil {
+		i.logger.Warn("cannot read the removed nodes from the archive", "error", err)
+	}
+	return slices.DeleteFunc(ids, func(id group.NodeID) bool { return id == i.config.ID })
 }
 
 func (i *instance) loadRemovedIDs() error {

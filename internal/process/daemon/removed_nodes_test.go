@@ -6,8 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/provision"
 )
 
@@ -26,6 +30,19 @@ func TestRemovedNodeIsNoPeerAfterTheLossOfTheDataDirectory(t *testing.T) {
 	restored := &instance{configPath: i.configPath, config: &config.Node{ClusterSecret: []byte("another secret")}}
 	require.NoError(t, restored.loadRemovedIDs())
 	require.Len(t, restored.listAddresses(peers), 3)
+}
+
+func TestMachineWithOnlyItsConfigReadsTheRemovedNodesFromTheArchive(t *testing.T) {
+	store, err := blobstore.Open(t.Context(), blobtest.NewDirectory(t))
+	require.NoError(t, err)
+	defer store.Close()
+	archive, cluster := ledger.NewArchiveAt(store), config.Cluster{ID: "0123456789abcdef"}
+	require.NoError(t, archive.Initialize(t.Context(), &cluster))
+	require.NoError(t, archive.RecordRemovedNodes(t.Context(), &cluster, []group.NodeID{1, 3}))
+	i := &instance{ledgerArchive: archive, config: &config.Node{ID: 1, Cluster: cluster}}
+	require.Equal(t, []group.NodeID{3}, i.listArchivedRemovals())
+	i.config.Cluster.ID += "-1"
+	require.Empty(t, i.listArchivedRemovals(), "a restored cluster has other nodes")
 }
 
 func TestRetiredConfigIsNotReadAsTheListOfRemovedNodes(t *testing.T) {

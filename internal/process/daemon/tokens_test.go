@@ -24,6 +24,23 @@ func (n *testNode) waitForStatus(expected int, token string) {
 	}, testTimeout, pollInterval, "node %s, status %d", n.ID, expected)
 }
 
+func TestHalfOfTheNodesLearnOfARevocationThroughTheArchive(t *testing.T) {
+	nodes := createNodes(t, 2, nil)
+	startNodes(nodes...)
+	admin := nodes[0].newClient(nodes[0].token)
+	secret, created, err := admin.CreateToken(t.Context(), client.TokenRequest{Name: "leaked", Roles: []string{"monitor"}})
+	require.NoError(t, err)
+	nodes[1].waitForStatus(http.StatusOK, secret)
+	nodes[1].stop()
+	revocation, err := admin.RevokeToken(t.Context(), nodes[0].URL, created.ID)
+	require.NoError(t, err)
+	require.False(t, revocation.Replicated)
+	nodes[0].stop()
+	nodes[1].start()
+	nodes[1].waitForStatus(http.StatusOK, nodes[1].token)
+	nodes[1].waitForStatus(http.StatusUnauthorized, secret)
+}
+
 func TestTokensOutliveControlGroupOutageAndOldDisks(t *testing.T) {
 	nodes := createNodes(t, 3, nil)
 	startNodes(nodes...)

@@ -5,10 +5,14 @@ package transport
 // A pause looks the same, and is treated alike. A pause of all nodes, or a wrong wall clock, is no absence.
 //
 // The snapshot may precede the first handshake with a peer's process. Each side therefore also sends its record of that one.
+//
+// A peer's process that began during the absence has no record of this one. Then only the own wall clock shows the gap, if the
+// machine has corrected it. A step of the clock looks the same, so it counts only beside such a process, at their first handshake.
 
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +41,14 @@ type absenceDetector struct {
 	samples, firstSamples map[group.NodeID]runningTimeSample
 	// lastAbsenceTime is the running time at which the last absence was counted.
 	lastAbsenceTime time.Duration
+	// lastWallTime is lastReading without its monotonic part.
+	lastWallTime time.Time
+	// gaps are the periods that only the wall clock has counted, from the longest and oldest to the shortest and latest.
+	gaps []wallClockGap
 }
+
+// wallClockGap ended at the running time endTime.
+type wallClockGap struct{ endTime, length time.Duration }
 
 func newAbsenceDetector() absenceDetector {
 	return absenceDetector{samples: map[group.NodeID]runningTimeSample{}, firstSamples: map[group.NodeID]runningTimeSample{}}
@@ -57,9 +68,25 @@ func (d *absenceDetector) readRunningTime() time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := time.Now()
-	d.runningTime += min(now.Sub(d.lastReading), maxRunningTimeStep)
-	d.lastReading = now
+	step := min(now.Sub(d.lastReading), maxRunningTimeStep)
+	d.runningTime += step
+	if length := now.Round(0).Sub(d.lastWallTime) - step; length > maxRunningTimeStep && !d.lastWallTime.IsZero() {
+		d.gaps = slices.DeleteFunc(d.gaps, func(earlier wallClockGap) bool { return earlier.length <= length })
+		d.gaps = append(d.gaps, wallClockGap{d.runningTime, length})
+	}
+	d.lastReading, d.lastWallTime = now, now.Round(0)
 	return d.runningTime
+}
+
+// findGapBeside returns the length of the longest gap, since the last absence, during which the process of sample began.
+func (d *absenceDetector) findGapBeside(sample runningTimeSample) time.Duration {
+	for _, gap := range d.gaps {
+		peerTimeAtEnd := sample.peer - (sample.own - gap.endTime)
+		if gap.endTime > d.lastAbsenceTime && peerTimeAtEnd > 0 && peerTimeAtEnd <= gap.length+maxRunningTimeStep {
+			return gap.length
+		}
+	}
+	return 0
 }
 
 func (d *absenceDetector) trackRunningTime(ctx context.Context) {
@@ -91,7 +118,8 @@ func (d *absenceDetector) recordSample(id group.NodeID, sample, reported running
 	defer d.mutex.Unlock()
 	previous, isKnown := d.samples[id]
 	d.samples[id] = sample
-	if d.firstSamples[id].processID != sample.processID {
+	isFirstContact := d.firstSamples[id].processID != sample.processID
+	if isFirstContact {
 		d.firstSamples[id] = sample
 	}
 	if previous.processID != sample.processID && reported.own > d.lastAbsenceTime {
@@ -99,7 +127,13 @@ func (d *absenceDetector) recordSample(id group.NodeID, sample, reported running
 	}
 	ownElapsed := sample.own - previous.own
 	absence := sample.peer - previous.peer - ownElapsed
-	if maxAbsence == 0 || !isKnown || previous.processID != sample.processID || absence <= maxAbsence+ownElapsed/driftDivisor {
+	if !isKnown || previous.processID != sample.processID || absence <= maxAbsence+ownElapsed/driftDivisor {
+		absence = 0
+	}
+	if isFirstContact {
+		absence = max(absence, d.findGapBeside(sample))
+	}
+	if maxAbsence == 0 || absence <= maxAbsence {
 		return 0
 	}
 	// The other peers' samples would show the same absence again.

@@ -110,6 +110,34 @@ func TestPeerRecordShowsNoAbsenceThatWasCounted(t *testing.T) {
 	}
 }
 
+func TestGapOfTheWallClockIsAnAbsenceBesideAProcessThatBeganMeanwhile(t *testing.T) {
+	for name, test := range map[string]struct {
+		gap       time.Duration
+		processID string
+		// peerTime is the peer's running time, 10 s after the gap.
+		peerTime      time.Duration
+		expectedCount uint64
+	}{
+		"peer restarted during the gap":   {time.Hour, "b", time.Minute, 1},
+		"old peer first met after a step": {time.Hour, "b", 24 * time.Hour, 0},
+		"short gap":                       {time.Minute, "b", time.Minute, 0},
+		"all clocks have stepped":         {time.Hour, "a", 12 * time.Second, 0},
+		"peer restarted after a step":     {time.Hour, "b", 9 * time.Second, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			detector := newAbsenceDetector()
+			detector.recordSample(2, runningTimeSample{"a", detector.readRunningTime(), time.Second}, runningTimeSample{}, 2*time.Minute)
+			time.Sleep(time.Second)
+			detector.lastWallTime = detector.lastWallTime.Add(-test.gap)
+			own := detector.readRunningTime() + 10*time.Second
+			for _, id := range []group.NodeID{2, 2, 3}[:2+test.expectedCount] {
+				detector.recordSample(id, runningTimeSample{test.processID, own, test.peerTime}, runningTimeSample{}, 2*time.Minute)
+			}
+			require.Equal(t, test.expectedCount, detector.absenceCount.Load(), name)
+		})
+	}
+}
+
 func TestRunningTimeOmitsAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var detector absenceDetector
