@@ -53,7 +53,7 @@ type scenarioFlags struct {
 	Lose             []string      `default:"a" placeholder:"REGION" help:"region: the regions to lose in turn, each for --duration: a, b, c, or none."`
 	RegionFault      string        `enum:"silent,kill,cut,outbound,inbound,slow,lossy" default:"silent" help:"region: how each is lost: silent, kill, cut, outbound, inbound, slow or lossy."`
 	Deployments      int           `default:"3" help:"deployment: new versions to deploy and roll back."`
-	FaultDuration    time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
+	FaultDuration    time.Duration `default:"5s" help:"failover, stranded, outage: how long each fault lasts."`
 	OverloadFactor   int           `default:"3" help:"overload: the offered multiple of --rate, which is the capacity."`
 	LargeClaims      int           `default:"100" help:"interference: claims of 999 lines a second."`
 	Jobs             []string      `enum:"reprice,transfer,rank" default:"reprice,transfer" help:"job: the jobs to run in turn: reprice (one partition), transfer (two) or rank (two, by an index)."`
@@ -63,6 +63,7 @@ type scenarioFlags struct {
 	QueuedPayouts    int           `default:"2000000" help:"outage: payouts to queue while the gateway is down."`
 	GatewayRate      int           `default:"10000" help:"outage: calls a second that the gateway accepts."`
 	GatewayLatency   time.Duration `default:"200ms" help:"outage: duration of a gateway call."`
+	DrainRate        int           `placeholder:"N" help:"outage: operations a second to offer during the drain. One partition then also loses its majority for --fault-duration."`
 	KillInterval     time.Duration `default:"5s" help:"outage: time between two kills of a leader."`
 	Rates            []int         `placeholder:"N" help:"timeline: rates to offer in turn, instead of --rate."`
 	Interval         time.Duration `default:"1s" help:"timeline: length of each reported interval."`
@@ -104,6 +105,7 @@ func (c *benchCommand) configureScenario(options *bench.Options) error {
 		return bench.Job{Rate: rate, RowCount: f.JobRows, RowsPerSecond: f.JobRate, Names: f.Jobs}.Configure(options)
 	case "outage":
 		return bench.Outage{
+			DrainRate: f.DrainRate, FaultDuration: f.FaultDuration,
 			Rate: rate, PayoutCount: f.QueuedPayouts, GatewayRate: f.GatewayRate, GatewayLatency: f.GatewayLatency, KillInterval: f.KillInterval,
 			DropPercent: f.DropPercent,
 		}.Configure(options)

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
@@ -15,6 +18,9 @@ import (
 // pauseIntervalCount is the length of the pause in kill intervals. By
 // default it outlasts the timeout of the calls that the node has in flight.
 const pauseIntervalCount = 3
+
+// steadyBacklogDuration of the continuing load is a backlog that counts as drained, since each payout waits for the archive.
+const steadyBacklogDuration = 5 * time.Second
 
 // Outage queues payouts while the gateway is down, and then drains them while
 // replies are dropped, a leader is killed at each interval and one is paused.
@@ -26,6 +32,10 @@ type Outage struct {
 	KillInterval   time.Duration
 	// DropPercent is the share of the gateway's replies that are lost.
 	DropPercent float64
+	// DrainRate, unless 0, is offered during the drain. A majority of one partition's replicas is then paused once,
+	// for FaultDuration, which strands the locks of its transactions.
+	DrainRate     int
+	FaultDuration time.Duration
 }
 
 type outageSummary struct {
@@ -36,6 +46,10 @@ type outageSummary struct {
 	MaxDrainResidentBytes int64   `json:"drain_max_node_resident_bytes"`
 	DrainSeconds          float64 `json:"drain_seconds"`
 	KillCount             int     `json:"kills"`
+	// MaxStallSeconds is the longest time in which the backlog reached no new minimum.
+	MaxStallSeconds float64 `json:"max_stall_seconds"`
+	// StrandedLockCount is the number of locks at the end of the majority's pause.
+	StrandedLockCount uint64 `json:"stranded_locks"`
 	// MaxRestartSeconds is the longest time from a restart until the node was ready.
 	MaxRestartSeconds float64 `json:"max_restart_seconds"`
 	PauseCount        int     `json:"pauses"`
@@ -50,6 +64,9 @@ func (s Outage) Configure(options *Options) error {
 	options.LocalCluster.Gateway.RequestsPerSecond = s.GatewayRate
 	if !(s.DropPercent >= 0 && s.DropPercent < 100) {
 		return fmt.Errorf("drop percent is %v, expected at least 0 and below 100", s.DropPercent)
+	}
+	if s.DrainRate < 0 || s.DrainRate > 0 && s.DrainRate >= s.GatewayRate {
+		return fmt.Errorf("drain rate is %d, expected at least 0 and below the gateway rate of %d", s.DrainRate, s.GatewayRate)
 	}
 	if options.PayoutsPaused {
 		return errors.New("the scenario delivers payouts, so they cannot be paused")
@@ -85,7 +102,25 @@ func (s Outage) runTrials(ctx context.Context, h *Harness) (trial *Trial, err er
 		return nil, err
 	}
 	drain := outageDrain{harness: h, summary: summary, killInterval: s.KillInterval, startTimes: map[*localcluster.Node]time.Time{}}
-	if err := errors.Join(drain.waitUntilDrained(ctx), drain.restartNode(), drain.resumeNode()); err != nil {
+	if s.DrainRate > 0 {
+		drain.strandDuration, drain.finalBacklog = s.FaultDuration, uint64(float64(s.DrainRate)*steadyBacklogDuration.Seconds())
+	}
+	var isDrained atomic.Bool
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		defer isDrained.Store(true)
+		return errors.Join(drain.waitUntilDrained(taskContext), drain.restartNode(), drain.resumeNode())
+	})
+	tasks.Go(func() (err error) {
+		for s.DrainRate > 0 && err == nil && !isDrained.Load() {
+			trial, err = h.RunTrial(taskContext, TrialOptions{Rate: s.DrainRate, ContinuesLoad: true})
+		}
+		return err
+	})
+	if err := tasks.Wait(); err != nil {
+		return nil, err
+	}
+	if err := h.waitForPayouts(ctx); err != nil {
 		return nil, err
 	}
 	return trial, errors.Join(h.waitUntilCurrent(ctx), gatewaystub.ReadCallLog(h.ClusterFile.Gateway.CallLog, summary.countCall))
@@ -97,6 +132,10 @@ type outageDrain struct {
 	harness      *Harness
 	summary      *outageSummary
 	killInterval time.Duration
+	// strandDuration is that of the majority's pause, or 0 if none remains.
+	strandDuration time.Duration
+	// The drain ends at a backlog of at most finalBacklog.
+	finalBacklog uint64
 	// killedNode and pausedNode are nil while no node has that fault.
 	killedNode, pausedNode *localcluster.Node
 	killTime, pauseTime    time.Duration
@@ -112,15 +151,16 @@ func (d *outageDrain) waitUntilDrained(ctx context.Context) error {
 		count, isComplete := countBacklog(partitions)
 		d.summary.DrainSeconds = time.Since(start).Seconds()
 		d.summary.MaxDrainResidentBytes = max(d.summary.MaxDrainResidentBytes, d.harness.sampleUsage().maxNodeResidentBytes)
+		d.summary.MaxStallSeconds = max(d.summary.MaxStallSeconds, time.Since(progressTime).Seconds())
 		switch {
-		case isComplete && count == 0:
+		case isComplete && count <= d.finalBacklog:
 			return nil
 		case isComplete && count < previousCount:
 			progressTime, previousCount = time.Now(), count
 		case time.Since(progressTime) > progressTimeout:
 			return fmt.Errorf("the backlog of %d payouts did not shrink for %s", previousCount, progressTimeout)
 		}
-		if err := errors.Join(d.injectDueFault(time.Since(start), partitions, count), sleepFor(ctx, backlogPollInterval)); err != nil {
+		if err := errors.Join(d.injectDueFault(ctx, time.Since(start), partitions, count), sleepFor(ctx, backlogPollInterval)); err != nil {
 			return err
 		}
 	}
@@ -128,12 +168,16 @@ func (d *outageDrain) waitUntilDrained(ctx context.Context) error {
 
 // injectDueFault kills a leader at each interval and restarts it a fifth of an
 // interval later. It pauses another leader half an interval after the first kill.
-func (d *outageDrain) injectDueFault(elapsed time.Duration, partitions []client.PartitionStatus, backlog uint64) error {
+func (d *outageDrain) injectDueFault(ctx context.Context, elapsed time.Duration, partitions []client.PartitionStatus, backlog uint64) error {
 	switch {
 	case d.killedNode != nil && elapsed >= d.killTime+d.killInterval/5:
 		return d.restartNode()
 	case d.pausedNode != nil && elapsed >= d.pauseTime+pauseIntervalCount*d.killInterval:
 		return d.resumeNode()
+	case d.strandDuration > 0 && d.summary.PauseCount > 0 && d.pausedNode == nil:
+		if d.countDownNodes() == 0 {
+			return d.strandLocks(ctx, &partitions[min(busyHomePartition, len(partitions)-1)])
+		}
 	case 2*(d.countDownNodes()+1) >= max(len(partitions[0].Replicas), 3):
 	case d.summary.PauseCount == 0 && elapsed >= d.killInterval*3/2:
 		if d.pausedNode = d.selectLeader(partitions); d.pausedNode != nil {
@@ -151,6 +195,24 @@ func (d *outageDrain) injectDueFault(elapsed time.Duration, partitions []client.
 		}
 	}
 	return nil
+}
+
+// strandLocks pauses a majority of the replicas of partition, and counts the locks on the other nodes.
+func (d *outageDrain) strandLocks(ctx context.Context, partition *client.PartitionStatus) (err error) {
+	var pausedNodes []*localcluster.Node
+	for _, name := range partition.Replicas[:len(partition.Replicas)/2+1] {
+		node := d.harness.LocalCluster.GetNode(name)
+		pausedNodes, err = append(pausedNodes, node), errors.Join(err, node.Pause())
+	}
+	d.harness.options.ReportProgress(fmt.Sprintf("Pausing %d replicas of one partition", len(pausedNodes)))
+	err, d.strandDuration = errors.Join(err, sleepFor(ctx, d.strandDuration)), 0
+	for _, status := range d.readPartitions(ctx) {
+		d.summary.StrandedLockCount += status.LockCount
+	}
+	for _, node := range pausedNodes {
+		err = errors.Join(err, node.Resume())
+	}
+	return err
 }
 
 func (d *outageDrain) countDownNodes() (count int) {
@@ -240,6 +302,7 @@ func (s *outageSummary) writeRows(writeRow rowWriter) {
 		resident[0]>>20, resident[(len(resident)-1)/2]>>20, resident[len(resident)-1]>>20, s.MaxDrainResidentBytes>>20)
 	writeRow("Drain", "%.1f s (kills %d, pauses %d, dropped replies %d, longest restart %.1f s): %.0f payouts/s",
 		s.DrainSeconds, s.KillCount, s.PauseCount, s.DroppedCount, s.MaxRestartSeconds, float64(s.QueuedCount)/s.DrainSeconds)
+	writeRow("Stalls", "the backlog did not fall for at most %.1f s; %d locks were stranded", s.MaxStallSeconds, s.StrandedLockCount)
 	admittedCount := 0
 	for outcome, count := range s.CallCounts {
 		if outcome != gatewaystub.OutcomeDown && outcome != gatewaystub.OutcomeRateLimited {
