@@ -19,7 +19,10 @@
 
 **Cost.** A quick restart no longer shortens the wait after a kill: if the node's calls filled the limit, payouts wait for `request_timeout`. The messages have three new fields, which earlier releases ignore. `BenchmarkSimulatedDrain/drop=10` makes 94.2, 94.8 and 93.8% of the gateway's rate, against the 94.5, 94.7 and 95.0% of an earlier commit.
 
-**What remains.** Three of four runs with the fix had 101 calls for up to 2 s. By reading, the new process uses its fallback share, which needs no lease, before the others' calls have ended. If all nodes' processes are killed together, none has the counts.
+**A crash of all nodes, and the fallback share.** That fix left two cases: no peer had the counts if all processes were killed together (100 calls against a limit of 50), and a new process used its fallback share at once (203 against 200).
+Each node now writes the counts that it knows to its restart marker at each tick, and a new process begins with them and leaves its fallback share to its predecessor's calls. The earlier objection to the marker does not hold beside the peers' reports:
+if a majority has lost its markers, the cluster has a cold start, whose hold outlasts every call. A node value in the store was written first, and dropped because each save flushes the engine.
+The record uses a free slot of the marker's header, so its size and format are unchanged. It has room for about 18 counts, the node's own first. After a kill of all nodes, payouts now wait as they do after the kill of one.
 
 **Tests.** `TestCallsOfARestartedNodeCountUntilTheyEnd` in `internal/protocol/executor` fails without the fix, and `TestCoordinatorThatKeepsRestartingRenewsNoCalls` without the remaining time.
-`TestKnownBugCrashOfAllNodesForgetsTheirCalls` is the expected failure.
+`TestCallsCountAfterACrashOfAllNodes` and `TestNewProcessLeavesItsFallbackShareToItsPredecessorsCalls` fail without the marker.

@@ -6,6 +6,8 @@
 
 **Fix.** A resume is logged with the gateways of the leader's config, of the receiving node's config and of the modules in its catalog, and each gets its paused outbox first.
 The first fix had only the leader's, which a model tester found by reading: during a rolling change of configs, that gateway paid on some partitions.
-A gateway that only a third node knows, and that no module names, still counts as added after the resume.
+The second missed a gateway that only a third node knew. The budget's reports already name each node's gateways, so its grants now pass on those that a node lacks, and the leader logs them too.
+A node that is down at the resume, and that the present coordinator has never heard, adds its gateway at its start, which follows the resume.
 
-**Cost.** The names in that item. **Tests.** `TestResumeOfOneGatewayKeepsAnAddedOnePaused`, `TestResumeKeepsAGatewayPausedThatTheLeadersConfigLacks`, `TestResumeNamesTheGatewaysThatItsNodeKnows`.
+**Cost.** The names in that item. **Tests.** `TestResumeOfOneGatewayKeepsAnAddedOnePaused`, `TestResumeKeepsAGatewayPausedThatTheLeadersConfigLacks`, `TestResumeNamesTheGatewaysThatItsNodeKnows`,
+`TestEveryNodeLearnsAGatewayThatOnlyOneHas`, `TestResumeKeepsAGatewayPausedThatOnlyAThirdNodeHas`.

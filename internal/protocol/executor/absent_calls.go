@@ -24,6 +24,8 @@ type reportedCalls struct {
 	incarnation              uint64
 	// formerCoordinator has given these counts, or is 0 if the node itself has.
 	formerCoordinator group.NodeID
+	// isSaved is true if the counts are from the restart marker, which lacks slotCount. Those of a peer replace them.
+	isSaved bool
 }
 
 func (p *pool) getCallExpiry(now time.Duration) time.Duration {
@@ -62,9 +64,9 @@ func (c *coordinator) encodeCalls(p *pool, now time.Duration) (encoded []*budget
 	return encoded
 }
 
-// keepEndedCalls takes the calls of a process that has ended, and reports whether they are new.
+// keepEndedCalls takes the calls of a process that has ended, and reports whether they exceed the known ones.
 func (p *pool) keepEndedCalls(calls reportedCalls) bool {
-	if _, isKnown := p.endedCalls[calls.incarnation]; isKnown || calls.incarnation == 0 || calls.inFlightCount == 0 {
+	if calls.incarnation == 0 || calls.inFlightCount <= p.endedCalls[calls.incarnation].inFlightCount {
 		return false
 	}
 	p.endedCalls[calls.incarnation] = reportedCalls{inFlightCount: calls.inFlightCount, expiry: calls.expiry, incarnation: calls.incarnation}
@@ -81,8 +83,8 @@ func (c *coordinator) learnEarlierCalls(p *pool, sender *member, usage *budgetpb
 		// Without this bound, counts that pass back and forth would gain each message's delay and never expire.
 		calls.expiry = min(calls.expiry, p.getCallExpiry(c.startTime))
 		switch own, isKnown := p.callsByNode[node]; {
-		case now >= calls.expiry || calls.incarnation == own.incarnation || calls.incarnation == sender.incarnation:
-		case !isKnown && node != 0:
+		case now >= calls.expiry || calls.incarnation == sender.incarnation || calls.incarnation == own.incarnation && !own.isSaved:
+		case node != 0 && (!isKnown || calls.incarnation == own.incarnation):
 			p.callsByNode[node], isChanged = calls, true
 		default:
 			isChanged = p.keepEndedCalls(calls) || isChanged

@@ -1,7 +1,6 @@
 package executor_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // limitConcurrency leaves the nodes no concurrency without a lease.
@@ -181,27 +179,91 @@ func TestCoordinatorThatKeepsRestartingRenewsNoCalls(t *testing.T) {
 	require.Greater(t, c.measureCallRate(2*time.Second), 200.0)
 }
 
-func TestKnownBugCrashOfAllNodesForgetsTheirCalls(t *testing.T) {
-	c := newTestCluster(t, 1, 3, limitConcurrency)
-	c.settings.LatencyMilliseconds = 4000
-	p := c.addPartition(1000)
-	p.electLeader(c.nodes[0])
-	c.RunFor(2 * time.Second)
-	require.Equal(t, 50, c.inFlightCount)
-	for _, node := range c.nodes {
-		node.killProcess()
-	}
-	p.deposeLeader()
-	c.RunFor(100 * time.Millisecond)
-	for _, node := range c.nodes {
-		node.startProcess()
-	}
-	p.electLeader(c.nodes[0])
-	c.RunFor(4 * time.Second)
-	knownbug.ExpectFailure(t, "concurrency_exceeded_after_restart", func() error {
-		if c.peakInFlightCount > 50 {
-			return fmt.Errorf("%d calls are in flight, limit is 50", c.peakInFlightCount)
+func TestCallsCountAfterACrashOfAllNodes(t *testing.T) {
+	// The leader is the coordinator or not, and may stay down. A limit of 200 leaves each node slots without a lease.
+	for _, limit := range []int{50, 200} {
+		for _, test := range []struct{ leaderIndex, restartedCount, crashCount int }{{0, 3, 1}, {2, 3, 1}, {2, 2, 1}, {2, 3, 2}} {
+			c := newTestCluster(t, 1, 3, func(gateway *config.Gateway) { gateway.MaxConcurrency = limit })
+			c.settings.LatencyMilliseconds = 4000
+			p := c.addPartition(5000)
+			p.electLeader(c.nodes[test.leaderIndex])
+			c.RunFor(2 * time.Second)
+			fullCount := c.inFlightCount
+			require.Greater(t, fullCount, limit*9/10)
+			p.deposeLeader()
+			for range test.crashCount {
+				for _, node := range c.nodes {
+					node.killProcess()
+				}
+				c.RunFor(100 * time.Millisecond)
+				for _, node := range c.nodes[:test.restartedCount] {
+					node.startProcess()
+				}
+				c.RunFor(300 * time.Millisecond)
+			}
+			p.electLeader(c.nodes[0])
+			c.RunFor(20 * time.Second)
+			require.LessOrEqual(t, c.peakInFlightCount, limit, "%+v", test)
+			require.Greater(t, c.inFlightCount, limit*9/10, "%+v", test)
 		}
-		return nil
-	})
+	}
+}
+
+func TestNewProcessLeavesItsFallbackShareToItsPredecessorsCalls(t *testing.T) {
+	c := newTestCluster(t, 1, 3, func(gateway *config.Gateway) { gateway.MaxConcurrency = 200 })
+	c.settings.LatencyMilliseconds = 4000
+	c.addPartition(5000).electLeader(c.nodes[2])
+	c.RunFor(time.Second)
+	c.addPartition(5000).electLeader(c.nodes[0])
+	c.addPartition(5000).electLeader(c.nodes[1])
+	c.RunFor(time.Second)
+	c.nodes[2].killProcess()
+	c.partitions[0].deposeLeader()
+	c.RunFor(100 * time.Millisecond)
+	c.nodes[2].startProcess()
+	c.partitions[0].electLeader(c.nodes[2])
+	c.RunFor(time.Second)
+	require.Equal(t, 200, c.peakInFlightCount)
+}
+
+func TestStoredCallsDelayNoStartAfterADrainOrALongOutage(t *testing.T) {
+	for _, isDrained := range []bool{true, false} {
+		c := newTestCluster(t, 1, 3, limitConcurrency)
+		c.settings.LatencyMilliseconds = 200
+		p := c.addPartition(20_000)
+		p.electLeader(c.nodes[2])
+		c.RunFor(3 * time.Second)
+		downtime := time.Minute
+		if isDrained {
+			for _, node := range c.nodes {
+				node.dispatcher.DrainCalls(func() {})
+			}
+			c.RunFor(time.Second)
+			downtime = 0
+		}
+		for _, node := range c.nodes {
+			node.killProcess()
+		}
+		p.deposeLeader()
+		c.RunFor(downtime)
+		for _, node := range c.nodes {
+			node.startProcess()
+		}
+		p.electLeader(c.nodes[0])
+		require.Greater(t, c.measureCallRate(3*time.Second), 100.0, "drained: %t", isDrained)
+	}
+}
+
+func TestEveryNodeLearnsAGatewayThatOnlyOneHas(t *testing.T) {
+	for _, ownerIndex := range []int{0, 2} {
+		c := newTestCluster(t, 1, 3, nil)
+		owner, extended := c.nodes[ownerIndex], *c.config
+		extended.Gateways = append(slices.Clone(extended.Gateways), extended.Gateways[0])
+		extended.Gateways[len(extended.Gateways)-1].Name, owner.clusterConfig = "added", &extended
+		owner.killProcess()
+		owner.startProcess()
+		c.RunFor(2 * time.Second)
+		require.Equal(t, []string{"added"}, c.nodes[1].dispatcher.ListOtherGateways())
+		require.Empty(t, owner.dispatcher.ListOtherGateways())
+	}
 }

@@ -105,10 +105,13 @@ type coordinator struct {
 	pools             []pool
 	members           []*member
 	membersByID       map[group.NodeID]*member
+	// extraGatewaysByNode has those of each node's last report that have no pool.
+	extraGatewaysByNode map[group.NodeID][]string
 }
 
 func newCoordinator(nodeID group.NodeID, cluster *config.Cluster, l loop.Loop) *coordinator {
 	c := &coordinator{nodeID: nodeID, loop: l, startTime: l.GetElapsed(), pools: make([]pool, len(cluster.Gateways)), membersByID: map[group.NodeID]*member{}}
+	c.extraGatewaysByNode = map[group.NodeID][]string{}
 	for index, gateway := range cluster.Gateways {
 		c.pools[index] = pool{
 			gateway: gateway.Name, requestTimeout: time.Duration(gateway.RequestTimeout),
@@ -155,6 +158,7 @@ func (c *coordinator) handleReport(from group.NodeID, report *budgetpb.BudgetMes
 	}
 	answer := &budgetpb.BudgetMessage{
 		Type: budgetpb.MessageType_MESSAGE_TYPE_GRANT, Incarnation: report.Incarnation, Sequence: report.Sequence,
+		OtherGateways: c.exchangeGateways(from, report),
 	}
 	for _, usage := range report.Usages {
 		index := c.findPool(usage.Gateway)

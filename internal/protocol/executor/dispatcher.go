@@ -2,6 +2,8 @@ package executor
 
 import (
 	"log/slog"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -10,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/executor/budgetpb"
+	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 )
 
 const (
@@ -48,6 +51,8 @@ type DispatcherConfig struct {
 	GetBusyShare func() float64
 	// ListFollowers returns the current followers of the partitions that the node leads, in ascending order.
 	ListFollowers func() []group.NodeID
+	// RestartMarker may be nil.
+	RestartMarker *restartmarker.Marker
 }
 
 // Dispatcher is the part of effect delivery that a node's executors share. Its
@@ -61,6 +66,8 @@ type Dispatcher struct {
 	coordinator *coordinator
 	delegator   *delegator
 	memory      windowMemory
+	// otherGateways are those of the last grant.
+	otherGateways atomic.Pointer[[]string]
 
 	// The remaining fields belong to config.Loop.
 	coordinators     []group.NodeID
@@ -93,6 +100,7 @@ func NewDispatcher(configuration DispatcherConfig) *Dispatcher {
 		d.limiters = append(d.limiters, created)
 	}
 	if len(d.limiters) > 0 {
+		d.loadCalls()
 		configuration.Loop.Post(func() {
 			d.incarnation = configuration.Loop.GetRandom().Uint64()
 			d.sendReport()
@@ -162,6 +170,9 @@ func (d *Dispatcher) acceptGrants(message *budgetpb.BudgetMessage) bool {
 	if message.Incarnation != d.incarnation || message.Sequence != d.reportSequence {
 		return false
 	}
+	if len(message.Grants) > 0 && !slices.Equal(message.OtherGateways, d.ListOtherGateways()) {
+		d.otherGateways.Store(&message.OtherGateways)
+	}
 	for _, grant := range message.Grants {
 		if target := d.getLimiter(grant.Gateway); target != nil {
 			target.setLease(decodeShare(grant.Share), d.reportTime+leaseDuration)
@@ -179,6 +190,7 @@ func (d *Dispatcher) runTick() {
 	}
 	d.delegator.runTick()
 	d.coordinator.updateTargets()
+	d.saveCalls()
 	if !d.awaitingGrant && !d.isReportDue() && d.drain.remainingReportCount == 0 {
 		return
 	}

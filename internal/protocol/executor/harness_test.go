@@ -22,6 +22,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
+	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 )
 
@@ -182,14 +183,20 @@ type testNode struct {
 	callCount             int
 	busyShare             float64
 	isGatewayUnreachable  bool
+	markerRegion          []byte
+	// clusterConfig, unless nil, replaces the cluster's.
+	clusterConfig *config.Cluster
 }
 
 func (n *testNode) startProcess() {
-	n.Process, n.isDead = n.cluster.NewProcess(), false
+	if n.Process, n.isDead = n.cluster.NewProcess(), false; n.markerRegion == nil {
+		n.markerRegion = make([]byte, restartmarker.GetSize(0))
+	}
 	n.dispatcher = executor.NewDispatcher(executor.DispatcherConfig{
-		NodeID: n.id, Cluster: n.cluster.config, Loop: n.NewLoop("budget"), Network: n, Client: n,
+		NodeID: n.id, Cluster: cmp.Or(n.clusterConfig, n.cluster.config), Loop: n.NewLoop("budget"), Network: n, Client: n,
 		IsClockTrusted: func() bool { return !n.isClockUntrusted }, Logger: slog.New(slog.DiscardHandler),
 		GetBusyShare: func() float64 { return n.busyShare }, ListFollowers: n.listPeers, GetRoundTrip: n.getRoundTrip,
+		RestartMarker: restartmarker.Open(n.markerRegion, ""),
 	})
 }
 

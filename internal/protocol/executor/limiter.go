@@ -60,6 +60,8 @@ type limiter struct {
 	outcome  config.GatewayOutcome
 	// bulkSender is nil if the gateway has no bulk URL. Its mutex is taken before the limiter's.
 	bulkSender *bulkSender
+	// predecessorCalls are those of the node's previous process. They are constant once the dispatcher has started.
+	predecessorCalls reportedCalls
 	// isDraining ends the granting of permits for good.
 	isDraining atomic.Bool
 
@@ -196,7 +198,7 @@ func (l *limiter) getConcurrency() int {
 }
 
 func (l *limiter) getUsableConcurrency(now time.Duration) int {
-	return min(int(l.getShare(now).concurrency), l.congestion.concurrency)
+	return min(int(l.getShare(now).concurrency)-l.countPredecessorSlots(now), l.congestion.concurrency)
 }
 
 func (l *limiter) setLease(lease share, expiry time.Duration) {

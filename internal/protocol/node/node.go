@@ -200,6 +200,7 @@ func (n *Node) Start() {
 		Client: n.config.GatewayClient, IsClockTrusted: n.guard.IsTrusted, Logger: n.config.Logger,
 		GetBusyShare: n.GetBusyShare, HasArchiveLease: n.HasArchiveLease, GetRoundTrip: n.roundTrips.GetRoundTrip,
 		ListFollowers: func() []group.NodeID { return n.directory.ListFollowers(n.config.ID) },
+		RestartMarker: n.config.Store.GetRestartMarker(),
 	})
 	n.dispatcher.SetNodes(topology.ListCoordinators(n.topology.Load()), topology.CountVotes(n.topology.Load()))
 	n.uncreatedCount.Store(1)

@@ -36,9 +36,18 @@ func TestGatewayThatIsAddedAfterAReconciliationDoesNotInheritIt(t *testing.T) {
 
 func TestRestoredClusterDoesNotKnowTheGatewaysOfItsLostHistory(t *testing.T) {
 	restored := &config.Cluster{IsRestored: true, Gateways: []config.Gateway{{Name: "bank"}}}
-	require.Empty(t, listKnownGateways(restored, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION}, version.Fifth))
+	require.Empty(t, listKnownGateways(restored, nil, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION}, version.Fifth))
 	release := &wire.MatchingStep{Step: &wire.MatchingStep_Release{Release: &wire.HoldRelease{}}}
-	require.Empty(t, listKnownGateways(restored, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: release}, version.Fifth))
-	require.Equal(t, []string{"bank"}, listKnownGateways(restored, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESUME}, version.Fifth),
+	require.Empty(t, listKnownGateways(restored, nil, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: release}, version.Fifth))
+	require.Equal(t, []string{"bank"}, listKnownGateways(restored, nil, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESUME}, version.Fifth),
 		"a resume needs only the present ones")
+}
+
+func TestResumeKeepsAGatewayPausedThatOnlyAThirdNodeHas(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	leader := c.groups[0].getLeader()
+	leader.config.ListOtherGateways = func() []string { return []string{"added"} }
+	require.Equal(t, wire.Code_CODE_OK, c.sendOperation(&wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_PAUSE, PausesLaterGateways: true}).Code)
+	require.Equal(t, wire.Code_CODE_OK, c.sendOperation(&wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESUME}).Code)
+	require.True(t, leader.machine.GetOutboxes().FindOutbox("added").GetPaused())
 }

@@ -24,7 +24,7 @@ func getPriority(message *wire.Request) flow.Priority {
 
 // admit queues r for the next entry, or refuses it.
 func (l *leader) admit(r *request.Request) {
-	if l.effects.RefuseOperation(r) {
+	if l.effects.RefuseOperation(r) || l.effects.DeferEscalation(r, l.enqueue) {
 		return
 	}
 	if !l.adoptDeploymentProtocol(r) {

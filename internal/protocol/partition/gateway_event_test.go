@@ -148,6 +148,27 @@ func TestDeclinedPaymentThatAnOperatorBooksIsNotLost(t *testing.T) {
 	}
 }
 
+func TestLostRepeatThatArrivedBeforeTheFirstWasAppliedIsNotReported(t *testing.T) {
+	c := newACHCluster(t, time.Hour)
+	startEscalation := func() *pendingCall {
+		c.lastSerial++
+		return c.group.getLeader().start(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{
+			OperationId: coretest.MakeID(c.GetUnixNanos(), c.lastSerial), Gateway: coretest.Gateway,
+			Action: wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT, Key: "key", AnnouncedOutcome: eventReturned,
+		}}})
+	}
+	c.group.executesOnAppend = false
+	first := startEscalation()
+	require.True(t, c.RunUntil(time.Second, func() bool { return len(c.group.uncommitted) > 0 }))
+	entryCount := len(c.group.log) + len(c.group.uncommitted)
+	require.Empty(t, c.group.getLeader().machine.GetOutboxes().FindOutbox(coretest.Gateway).GetNeedsReviewCount())
+	second := startEscalation()
+	require.Equal(t, []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_OK}, []wire.Code{first.waitForResponse().Code, second.waitForResponse().Code})
+	c.loseHistory(entryCount)
+	c.requireUnaidedRelease()
+	require.Len(t, c.listParkedIntents(), 1)
+}
+
 func TestLostEventIsReportedOnlyIfItsReviewIsLost(t *testing.T) {
 	const noResolution = wire.EffectAction_EFFECT_ACTION_UNSPECIFIED
 	for _, test := range []struct {

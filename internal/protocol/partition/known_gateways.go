@@ -6,8 +6,8 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
-// listKnownGateways returns corepb.Item.KnownGateways for operation, which may be nil.
-func listKnownGateways(cluster *config.Cluster, operation *wire.EffectOperation, protocolVersion uint32) (names []string) {
+// listKnownGateways returns corepb.Item.KnownGateways for operation, which may be nil, as may listOthers.
+func listKnownGateways(cluster *config.Cluster, listOthers func() []string, operation *wire.EffectOperation, protocolVersion uint32) (names []string) {
 	isResume := operation.GetAction() == wire.EffectAction_EFFECT_ACTION_RESUME && version.LaterGatewayPauses.AppliesAt(protocolVersion)
 	// The config of a restored cluster is that of its backup, so its lost history may have had others.
 	if !isResume && (cluster.IsRestored || !canEndReconciliation(operation, protocolVersion)) {
@@ -15,6 +15,9 @@ func listKnownGateways(cluster *config.Cluster, operation *wire.EffectOperation,
 	}
 	for index := range cluster.Gateways {
 		names = append(names, cluster.Gateways[index].Name)
+	}
+	if isResume && listOthers != nil {
+		names = append(names, listOthers()...)
 	}
 	return names
 }

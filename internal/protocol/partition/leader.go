@@ -272,7 +272,7 @@ func (l *leader) proposeEntry() bool {
 		item := makeItem(r.Request, protocolVersion)
 		item.SessionToken, item.CallerNumber = l.getItemSessionToken(r), callers.internCaller(entry, r.Caller, protocolVersion)
 		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.view.HasRule(version.EntryPositions)
-		item.KnownGateways = listKnownGateways(l.config.Cluster, r.GetEffectOperation(), entry.Version)
+		item.KnownGateways = listKnownGateways(l.config.Cluster, l.config.ListOtherGateways, r.GetEffectOperation(), entry.Version)
 		if query := r.GetQuery(); query != nil && version.LockPriorities.AppliesAt(entry.Version) {
 			item.Discovered, item.WaitNanos = l.loggedQueries.Reads.FindReads(query, now), int64(r.GetWait(now))
 		} else if version.LockWaitAges.AppliesAt(entry.Version) {

@@ -74,6 +74,8 @@ type Config struct {
 	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
 	GetLeader   func(group.ID) group.NodeID
 	NewExecutor func(loop.Loop, executor.Outbox) *executor.Executor
+	// ListOtherGateways may be nil. It returns the gateways that only other nodes have in their configs.
+	ListOtherGateways func() []string
 	// Ticker and Ranking are shared by the partitions of a node. If they are nil, the Partition has its own.
 	Ticker  *tick.Ticker
 	Ranking *tick.Ranking

@@ -17,7 +17,7 @@ import (
 )
 
 // A marker is a sequence of cells: the header, the log's, the control group's, one for each partition, and those of the archive's frontier.
-// The header begins with the SHA-256 of formatName and the owner. Every other cell has two slots.
+// The header begins with the SHA-256 of formatName and the owner, and its second slot has the counts of gateway calls. Every other cell has two slots.
 // A slot is: checksum (4), length (2), record. It is empty if the length is 0.
 const (
 	formatName      = "quorate-restart-marker 1\n"
@@ -126,6 +126,17 @@ func (m *Marker) StoreFrontier(index int, record []byte) {
 	m.useRegion(func(region []byte) { getCell(region, getFirstFrontierCell(region)+index).storeRecord(record) })
 }
 
+// LoadCalls returns a copy of the record of gateway calls, or nil.
+func (m *Marker) LoadCalls() (record []byte) {
+	m.useRegion(func(region []byte) { record = bytes.Clone(decodeSlot(region[slotBytes:cellBytes])) })
+	return record
+}
+
+// StoreCalls replaces the record of gateway calls. It does not depend on the log, and a crash within this call loses it.
+func (m *Marker) StoreCalls(record []byte) {
+	m.useRegion(func(region []byte) { encodeSlot(region[slotBytes:cellBytes], record) })
+}
+
 func (m *Marker) useRegion(use func(region []byte)) {
 	if m == nil {
 		return
@@ -174,13 +185,17 @@ func (c cell) storeRecord(record []byte) {
 	if decodeSlot(oldSlot) == nil {
 		oldSlot, newSlot = newSlot, oldSlot
 	}
+	encodeSlot(newSlot, record)
+	clear(oldSlot[:slotHeaderBytes])
+}
+
+func encodeSlot(slot, record []byte) {
 	if len(record) > MaxRecordBytes {
 		record = nil
 	}
-	copy(newSlot[slotHeaderBytes:], record)
-	binary.LittleEndian.PutUint16(newSlot[4:], uint16(len(record)))
-	binary.LittleEndian.PutUint32(newSlot, crc32.Checksum(newSlot[4:slotHeaderBytes+len(record)], castagnoli))
-	clear(oldSlot[:slotHeaderBytes])
+	copy(slot[slotHeaderBytes:], record)
+	binary.LittleEndian.PutUint16(slot[4:], uint16(len(record)))
+	binary.LittleEndian.PutUint32(slot, crc32.Checksum(slot[4:slotHeaderBytes+len(record)], castagnoli))
 }
 
 // decodeSlot returns nil if slot is empty or torn.

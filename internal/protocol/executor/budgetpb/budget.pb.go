@@ -323,6 +323,60 @@ func (x *NodeCalls) GetRemainingNanos() uint64 {
 	return 0
 }
 
+// SavedCalls is what a node stores for its next process. Its usages have only a gateway and known_calls.
+type SavedCalls struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's clock, from which each remaining_nanos counts.
+	UnixNanos     int64    `protobuf:"varint,1,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	Usages        []*Usage `protobuf:"bytes,2,rep,name=usages,proto3" json:"usages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedCalls) Reset() {
+	*x = SavedCalls{}
+	mi := &file_internal_protocol_executor_budgetpb_budget_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedCalls) ProtoMessage() {}
+
+func (x *SavedCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_executor_budgetpb_budget_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedCalls.ProtoReflect.Descriptor instead.
+func (*SavedCalls) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_executor_budgetpb_budget_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SavedCalls) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *SavedCalls) GetUsages() []*Usage {
+	if x != nil {
+		return x.Usages
+	}
+	return nil
+}
+
 // Grant is a lease that starts when the report that it answers was sent.
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -337,7 +391,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_protocol_executor_budgetpb_budget_proto_msgTypes[3]
+	mi := &file_internal_protocol_executor_budgetpb_budget_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +403,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_executor_budgetpb_budget_proto_msgTypes[3]
+	mi := &file_internal_protocol_executor_budgetpb_budget_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +416,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_executor_budgetpb_budget_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_executor_budgetpb_budget_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grant) GetGateway() string {
@@ -404,14 +458,16 @@ type BudgetMessage struct {
 	Usages   []*Usage `protobuf:"bytes,4,rep,name=usages,proto3" json:"usages,omitempty"`
 	Grants   []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The node whose report is relayed.
-	Origin        uint32 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin uint32 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"`
+	// In a grant: the gateways that the coordinator or a reporting node has in its config, and that the report lacks.
+	OtherGateways []string `protobuf:"bytes,7,rep,name=other_gateways,json=otherGateways,proto3" json:"other_gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BudgetMessage) Reset() {
 	*x = BudgetMessage{}
-	mi := &file_internal_protocol_executor_budgetpb_budget_proto_msgTypes[4]
+	mi := &file_internal_protocol_executor_budgetpb_budget_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +479,7 @@ func (x *BudgetMessage) String() string {
 func (*BudgetMessage) ProtoMessage() {}
 
 func (x *BudgetMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_executor_budgetpb_budget_proto_msgTypes[4]
+	mi := &file_internal_protocol_executor_budgetpb_budget_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +492,7 @@ func (x *BudgetMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetMessage.ProtoReflect.Descriptor instead.
 func (*BudgetMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_executor_budgetpb_budget_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_executor_budgetpb_budget_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BudgetMessage) GetType() MessageType {
@@ -481,6 +537,13 @@ func (x *BudgetMessage) GetOrigin() uint32 {
 	return 0
 }
 
+func (x *BudgetMessage) GetOtherGateways() []string {
+	if x != nil {
+		return x.OtherGateways
+	}
+	return nil
+}
+
 var File_internal_protocol_executor_budgetpb_budget_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_executor_budgetpb_budget_proto_rawDesc = "" +
@@ -504,19 +567,25 @@ const file_internal_protocol_executor_budgetpb_budget_proto_rawDesc = "" +
 	"\n" +
 	"slot_count\x18\x03 \x01(\rR\tslotCount\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12'\n" +
-	"\x0fremaining_nanos\x18\x05 \x01(\x04R\x0eremainingNanos\"\xa7\x01\n" +
+	"\x0fremaining_nanos\x18\x05 \x01(\x04R\x0eremainingNanos\"]\n" +
+	"\n" +
+	"SavedCalls\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x120\n" +
+	"\x06usages\x18\x02 \x03(\v2\x18.quorate.budget.v1.UsageR\x06usages\"\xa7\x01\n" +
 	"\x05Grant\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12.\n" +
 	"\x05share\x18\x02 \x01(\v2\x18.quorate.budget.v1.ShareR\x05share\x122\n" +
 	"\x05calls\x18\x03 \x03(\v2\x1c.quorate.budget.v1.NodeCallsR\x05calls\x12 \n" +
-	"\vcoordinator\x18\x04 \x01(\rR\vcoordinator\"\xfd\x01\n" +
+	"\vcoordinator\x18\x04 \x01(\rR\vcoordinator\"\xa4\x02\n" +
 	"\rBudgetMessage\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.quorate.budget.v1.MessageTypeR\x04type\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x120\n" +
 	"\x06usages\x18\x04 \x03(\v2\x18.quorate.budget.v1.UsageR\x06usages\x120\n" +
 	"\x06grants\x18\x05 \x03(\v2\x18.quorate.budget.v1.GrantR\x06grants\x12\x16\n" +
-	"\x06origin\x18\x06 \x01(\rR\x06origin*\xeb\x01\n" +
+	"\x06origin\x18\x06 \x01(\rR\x06origin\x12%\n" +
+	"\x0eother_gateways\x18\a \x03(\tR\rotherGateways*\xeb\x01\n" +
 	"\vMessageType\x12\x1c\n" +
 	"\x18MESSAGE_TYPE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13MESSAGE_TYPE_REPORT\x10\x01\x12\x16\n" +
@@ -540,29 +609,31 @@ func file_internal_protocol_executor_budgetpb_budget_proto_rawDescGZIP() []byte 
 }
 
 var file_internal_protocol_executor_budgetpb_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_executor_budgetpb_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_protocol_executor_budgetpb_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_protocol_executor_budgetpb_budget_proto_goTypes = []any{
 	(MessageType)(0),      // 0: quorate.budget.v1.MessageType
 	(*Share)(nil),         // 1: quorate.budget.v1.Share
 	(*Usage)(nil),         // 2: quorate.budget.v1.Usage
 	(*NodeCalls)(nil),     // 3: quorate.budget.v1.NodeCalls
-	(*Grant)(nil),         // 4: quorate.budget.v1.Grant
-	(*BudgetMessage)(nil), // 5: quorate.budget.v1.BudgetMessage
+	(*SavedCalls)(nil),    // 4: quorate.budget.v1.SavedCalls
+	(*Grant)(nil),         // 5: quorate.budget.v1.Grant
+	(*BudgetMessage)(nil), // 6: quorate.budget.v1.BudgetMessage
 }
 var file_internal_protocol_executor_budgetpb_budget_proto_depIdxs = []int32{
 	1, // 0: quorate.budget.v1.Usage.held:type_name -> quorate.budget.v1.Share
 	1, // 1: quorate.budget.v1.Usage.demand:type_name -> quorate.budget.v1.Share
 	3, // 2: quorate.budget.v1.Usage.known_calls:type_name -> quorate.budget.v1.NodeCalls
-	1, // 3: quorate.budget.v1.Grant.share:type_name -> quorate.budget.v1.Share
-	3, // 4: quorate.budget.v1.Grant.calls:type_name -> quorate.budget.v1.NodeCalls
-	0, // 5: quorate.budget.v1.BudgetMessage.type:type_name -> quorate.budget.v1.MessageType
-	2, // 6: quorate.budget.v1.BudgetMessage.usages:type_name -> quorate.budget.v1.Usage
-	4, // 7: quorate.budget.v1.BudgetMessage.grants:type_name -> quorate.budget.v1.Grant
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2, // 3: quorate.budget.v1.SavedCalls.usages:type_name -> quorate.budget.v1.Usage
+	1, // 4: quorate.budget.v1.Grant.share:type_name -> quorate.budget.v1.Share
+	3, // 5: quorate.budget.v1.Grant.calls:type_name -> quorate.budget.v1.NodeCalls
+	0, // 6: quorate.budget.v1.BudgetMessage.type:type_name -> quorate.budget.v1.MessageType
+	2, // 7: quorate.budget.v1.BudgetMessage.usages:type_name -> quorate.budget.v1.Usage
+	5, // 8: quorate.budget.v1.BudgetMessage.grants:type_name -> quorate.budget.v1.Grant
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_executor_budgetpb_budget_proto_init() }
@@ -576,7 +647,7 @@ func file_internal_protocol_executor_budgetpb_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_executor_budgetpb_budget_proto_rawDesc), len(file_internal_protocol_executor_budgetpb_budget_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

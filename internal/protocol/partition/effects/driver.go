@@ -44,6 +44,8 @@ type Driver struct {
 	releaseWaiters   []releaseWaiter
 	stability        stabilityState
 	decisions        map[decisionKey]*committedDecision
+	// escalations has the admitted ones whose entries have not been released.
+	escalations map[paymentKey]*request.Request
 	// holdReleaseIndex is the entry with which the last payment hold of this term has ended, or 0.
 	holdReleaseIndex uint64
 	// takeoverTime is the start of the term, or the last time at which it has replaced an executor that could send.
@@ -55,6 +57,7 @@ type Driver struct {
 // NewDriver takes the outboxes and the holds of the committed state with which a term begins, and starts the executor.
 func NewDriver(config Config, outboxes []*wire.OutboxState, holds []*wire.PaymentHold) *Driver {
 	d := &Driver{Config: config, releasedOutboxes: outboxes, decisions: map[decisionKey]*committedDecision{}, takeoverTime: config.Loop.GetElapsed()}
+	d.escalations = map[paymentKey]*request.Request{}
 	d.stability = stabilityState{sampler: checkpoint.NewSampler(d.Frontier), tick: view.TickTimer{Loop: d.Loop, Task: d.advanceStability}}
 	d.Holds.Replace(holds)
 	d.Loop.Post(d.logJobCancellations)

@@ -41,6 +41,9 @@ type committedDecision struct {
 // driver is nil unless the replica leads.
 func HoldUntilStable(replica *view.Replica, holds *paymenthold.Holds, driver *Driver, r *request.Request, response *wire.Response, index uint64) bool {
 	operation := r.GetEffectOperation()
+	if driver != nil {
+		driver.endEscalation(r)
+	}
 	if !policy.GetOperatorDecision(operation.GetAction()).IsStable || replica.Archive == nil ||
 		response.Code != wire.Code_CODE_OK && response.Code != wire.Code_CODE_NOT_FOUND {
 		return false
