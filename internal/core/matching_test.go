@@ -1,6 +1,8 @@
 package core
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,6 +77,23 @@ func TestColdStartOfAFirstProtocolStateIsAPossibleLossAfterTheUpgrade(t *testing
 	c.reopen(0)
 	_, found := c.partitions[0].losses.FindPossibleLoss(coretest.Gateway)
 	require.True(t, found)
+}
+
+func TestScanOfEffectKeysSkipsTheOtherRowsOfAnEntity(t *testing.T) {
+	c := newTestCluster(t, 0)
+	for _, entity := range []string{"a/1", "a/10", "a/2"} {
+		c.run("emit:"+entity+":first emit:"+entity+":second", entity)
+		for commandIndex := range 10 {
+			var script []string
+			for index := range 500 {
+				script = append(script, fmt.Sprintf("put:%s:row-%d-%d:1", entity, commandIndex, index))
+			}
+			c.run(strings.Join(script, " "), entity)
+		}
+	}
+	page := c.partitions[0].losses.ScanForMatching(coretest.Gateway, &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS})
+	require.Empty(t, page.NextCursor)
+	require.Len(t, page.Keys, 6)
 }
 
 func TestOnlyAHeldIntentCanBeDeclined(t *testing.T) {

@@ -1,12 +1,21 @@
-# A hold cannot end after the loss of over 2 million payments (open)
+# A hold could not end after the loss of over 2 million payments
 
 **Found by** a model, by reading.
 
-**How it shows.** The comparison stops with "payments are lost or pending, limit is 2000000", and begins again.
+**How it showed.** The comparison stopped with "payments are lost or pending, limit is 2000000", and began again.
 
-**Cause.** One node keeps every lost payment in memory, with its body, from the comparison to the delivery.
+**Cause.** One node kept every lost payment in memory, with its body, from the comparison to the delivery.
 
-**State.** Not fixed. Only listed payments count toward the limit, so a backlog of any size does not. Recording each batch at once would bound the comparison, but the marks and the deliveries also load all records,
-and each lost payment takes a mark on every partition: 128 million rows at this limit with 64 partitions. All three must be paged together. A statement is still kept in one node's memory.
+**Fix.** No step has all records any more, and the limit is gone.
 
-**Test.** `TestKnownBugHoldRecordsNoLossBeyondItsLimit` in `internal/protocol/matching` is expected to fail.
+- The reader pauses once it has 500,000 candidates. The pass records and marks those, and the reader keeps only their keys, so that a later repeat still shows.
+- An ordinary hold needs no mark for a pending intent. If a later part reveals a loss, the comparison therefore begins again, and marks the earlier parts.
+- Each step reads only the records of its own keys. Marks and deliveries take 65,536 records at a time, and the marks continue at their chunk after an error.
+
+**Wrong guess.** Deliveries seemed to need only open records. They also read the closed record of a lost deployment, which `TestLostDeploymentMarksTheEffectsOfEarlierVersions` showed.
+
+**Cost.** Partition 0's records are scanned once for each part, and all intents once for each chunk of deliveries. Each lost payment still takes a mark on every partition, and a statement is still kept in one node's memory.
+A new leader repeats the comparison beyond the stored 128 MiB of the listing, and all marks. Records and deliveries are kept.
+
+**Tests.** `TestHoldEndsAfterTheLossOfOverTwoMillionPayments`, which replaces the expected failure, and `TestLossInALaterPartMarksThePaidIntentsOfTheEarlierOnes`, in `internal/protocol/matching` with the tag `long`.
+Their partition is scripted. No loss of that size was run on real processes.

@@ -15,8 +15,13 @@ first reading, returns X before its page, and in each later one a payment that n
 both stories share once the correct gateway also has one such payment for each reading. So a reader either accepts both, or holds a correct gateway's payments for as long as its returns continue,
 which was [`returns_invalidate_listing`](returns_invalidate_listing.md). A gateway that omits a payment and does not count it was never noticed either.
 
+**The default for that remainder.** An omitted payment matters only if it is lost. So once a hold is manual, because of its cause or because the listing shows any lost payment, nothing is excused: the lost payments that were
+found are recorded, and the listing is read again until a reading has all that its first page counted, or an operator supplies a statement. That operator is needed anyway. A hold without any sign of a loss
+still ends after the second reading, and logs the count and the period. A loss thus stays hidden only if the archive is an old copy, the gateway omits every one of its payments, and both readings have a return.
+The cost is that a manual hold with a correct gateway, key cursors and a return of an unread payment in every reading needs a statement.
+
 **Rejected.** Halving the period until each part has a constant count is exact, but the contract lets a gateway widen a period and does not define its ends, so a correct gateway could lose or repeat a payment at each cut.
 Requiring a snapshot, or the returned keys on each page, changes the contract.
 
-**Tests.** `TestReturnDoesNotExcuseAnOmittedPaymentIfCursorsAreKeys` and `TestReturnsOfUnreadPaymentsCostOneMoreReading` in `internal/protocol/partition`.
+**Tests.** `TestReturnDoesNotExcuseAnOmittedPaymentIfCursorsAreKeys`, `TestReturnsExcuseNoOmittedPaymentOnceALossIsKnown`, `TestManualHoldEndsItsComparisonWithTheFirstExactReading` and `TestReturnsOfUnreadPaymentsCostOneMoreReading` in `internal/protocol/partition`.
 `TestKnownBugReturnsInBothReadingsExcuseAnOmittedPayment` is the expected failure.

@@ -21,16 +21,15 @@ const (
 	maxMatchingPageBytes    = 1 << 20
 	// maxMatchingBodyBytes counts JSON, in which zero values take space.
 	maxMatchingBodyBytes = 4 << 20
+	// maxUnskippedRowCount of an entity's other rows cost about as much as a seek past them.
+	maxUnskippedRowCount = 32
 )
 
 // ScanForMatching returns one page of scan. Check Err afterwards.
 func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.MatchingPage {
-	page, prefix, cursor := &wire.MatchingPage{}, []byte{state.RowPrefix}, scan.Cursor
+	page, cursor := &wire.MatchingPage{}, scan.Cursor
+	var prefix []byte
 	switch scan.Kind {
-	case wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS:
-		for _, expiry := range t.metadata.Expiries {
-			page.ExpiredKeyUnixNanos = max(page.ExpiredKeyUnixNanos, expiry.Status.ExpiredKeyUnixNanos)
-		}
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS:
 		prefix = MakePaymentKey(state.LostPaymentPrefix, gateway, "")
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS:
@@ -47,6 +46,8 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 		if prefix = MakePaymentKey(state.ParkedPrefix, gateway, ""); !scan.OmitsPending && !bytes.HasPrefix(cursor, prefix) {
 			page.NextCursor, prefix = prefix, MakePaymentKey(state.PendingPrefix, gateway, "")
 		}
+	default:
+		return t.scanEffectKeys(cursor)
 	}
 	start, end := prefix, kv.GetPrefixEnd(prefix)
 	if bytes.HasPrefix(cursor, prefix) {
@@ -66,11 +67,6 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 		}
 		keyCount, byteCount = keyCount+1, byteCount+len(value)
 		switch key[0] {
-		case state.RowPrefix:
-			// EffectKeyTable is empty, so a second separator follows the entity's.
-			if rest := key[bytes.IndexByte(key, 0)+1:]; len(rest) == 1+runner.EffectKeyHashBytes && rest[0] == 0 {
-				page.Keys = append(page.Keys, audit.EffectKeyEncoding.EncodeToString(rest[1:]))
-			}
 		case state.FinishedKeysPrefix:
 			page.FinishedKeys = append(page.FinishedKeys, value[1:]...)
 		case state.DeclinedPrefix:
@@ -91,6 +87,46 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 		})
 	}
 	t.addScannedIntents(page, intents)
+	return page
+}
+
+// scanEffectKeys returns a page of MATCHING_SCAN_KIND_KEYS. The keys are the first rows of their entity, so it skips the others.
+func (t *Table) scanEffectKeys(cursor []byte) *wire.MatchingPage {
+	page, start := &wire.MatchingPage{}, []byte{state.RowPrefix}
+	for _, expiry := range t.metadata.Expiries {
+		page.ExpiredKeyUnixNanos = max(page.ExpiredKeyUnixNanos, expiry.Status.ExpiredKeyUnixNanos)
+	}
+	end := kv.GetPrefixEnd(start)
+	if bytes.HasPrefix(cursor, start) {
+		start = cursor
+	}
+	var entityPrefix, nextStart []byte
+	keyCount, byteCount, otherRowCount := 0, 0, 0
+	visitRow := func(key, value []byte) bool {
+		if keyCount == maxMatchingPageKeyCount || byteCount >= maxMatchingPageBytes {
+			page.NextCursor = bytes.Clone(key)
+			return false
+		}
+		keyCount, byteCount = keyCount+1, byteCount+len(value)
+		prefixLength := bytes.IndexByte(key, 0) + 1
+		if !bytes.Equal(key[:prefixLength], entityPrefix) {
+			entityPrefix, otherRowCount = append(entityPrefix[:0], key[:prefixLength]...), 0
+		}
+		// EffectKeyTable is empty, so a second separator follows the entity's.
+		switch rest := key[prefixLength:]; {
+		case prefixLength == 0 || len(rest) == 0:
+		case rest[0] != 0:
+			if otherRowCount++; otherRowCount == maxUnskippedRowCount {
+				nextStart = kv.GetPrefixEnd(entityPrefix)
+			}
+		case len(rest) == 1+runner.EffectKeyHashBytes:
+			page.Keys = append(page.Keys, audit.EffectKeyEncoding.EncodeToString(rest[1:]))
+		}
+		return nextStart == nil
+	}
+	for ; start != nil; start, nextStart = nextStart, nil {
+		t.store.Scan(start, end, visitRow)
+	}
 	return page
 }
 

@@ -18,10 +18,18 @@ type comparison struct {
 	period   period
 	supplied *Statement
 	scope    uint64
-	// reader is nil, and candidates is not, once the whole listing has been compared.
+	// candidates is nil while the reader runs. It then has those of the whole listing, or of one part if they are many.
+	// The reader stays only while a part remains, or if its count is inexact.
 	reader     *listingReader
 	candidates map[string]*candidate
+	// hasUnmarkedPart is true if an earlier part lacks the marks that a manual hold needs.
+	hasUnmarkedPart bool
+	marking         markingProgress
 }
+
+// isPartial and isCountInexact require candidates.
+func (c *comparison) isPartial() bool      { return c.reader != nil && !c.reader.hasLastPage() }
+func (c *comparison) isCountInexact() bool { return c.reader != nil && c.reader.hasLastPage() }
 
 // candidate is a payment that no finished intent accounts for.
 type candidate struct {
@@ -67,6 +75,7 @@ func (p *pass) selectComparison(done func(error)) {
 	var err error
 	switch p.comparison = nil; {
 	case previous != nil && previous.supplied.isEquivalent(p.supplied) && slices.Equal(previous.epochs, p.epochs) && previous.period.covers(required) &&
+		(len(p.causes) == 0 || !previous.hasUnmarkedPart) &&
 		(p.supplied != nil || !p.hasOtherScope && !p.hasUnknownEnd() && previous.scope == p.scope):
 		p.comparison = previous
 	case p.supplied != nil:
@@ -84,8 +93,9 @@ func (p *pass) selectComparison(done func(error)) {
 		err = errors.New("the archive cannot show when the lost history ends; supply a statement " +
 			"that ends at the gateway's present time with 'quorate effects match'")
 	default:
-		// The hold may be younger than its epoch, so calls may have begun until now. A stored listing replaces this period.
-		required.untilUnixNanos = max(required.untilUnixNanos, p.Loop.GetUnixNanos()+int64(GetSettlingTime(p.gateway)))
+		// The hold may be younger than its epoch, so calls may have begun until this node first saw it. A stored listing replaces this period.
+		remainingTime := max(p.held.startTime+GetSettlingTime(p.gateway)-p.Loop.GetElapsed(), 0)
+		required.untilUnixNanos = max(required.untilUnixNanos, p.Loop.GetUnixNanos()+int64(remainingTime))
 		p.comparison = &comparison{epochs: p.epochs, period: required, scope: p.scope}
 	}
 	done(err)
@@ -117,9 +127,43 @@ func (p *pass) compareListing(done func(error)) {
 			done(fmt.Errorf("compare the gateway's listing: %w", err))
 			return
 		}
-		c.candidates, c.reader = c.reader.kept, nil
+		if c.candidates = c.reader.takeCandidates(); !c.isPartial() && !mayHaveOmittedPayment(c.reader.position) {
+			c.reader = nil
+		}
 		done(nil)
 	})
+}
+
+// requireLastPart follows the recording and marking of the candidates. Unless they were the last, the next pass reads on.
+func (p *pass) requireLastPart(done func(error)) {
+	if p.comparison.isPartial() {
+		p.comparison.candidates = nil
+		done(errNothingToDo)
+		return
+	}
+	done(nil)
+}
+
+// requireExactCount excuses no missing payment once history is known to be lost, since that payment may be lost too.
+func (p *pass) requireExactCount(done func(error)) {
+	c := p.comparison
+	if !c.isCountInexact() {
+		done(nil)
+		return
+	}
+	c.candidates = nil
+	done(c.reader.discardListing(fmt.Errorf("the listing has %d of the %d payments that its first page counted, and a manual hold needs all, "+
+		"so it is read again; if returns continue, supply a statement with 'quorate effects match'", c.reader.position.ReadCount, c.reader.position.FirstTotalCount)))
+}
+
+// reportInexactCount precedes the release of a hold without any sign of a loss, which continuing returns must not prevent.
+func (p *pass) reportInexactCount(done func(error)) {
+	if c := p.comparison; c.isCountInexact() {
+		p.Logger.Warn("counted payments were on no page of two readings, and are taken for returned; compare the gateway's records of the period",
+			"gateway", p.gateway.Name, "payment_count", c.reader.position.FirstTotalCount-c.reader.position.ReadCount,
+			"since", formatTime(c.period.sinceUnixNanos), "until", formatTime(c.period.untilUnixNanos))
+	}
+	done(nil)
 }
 
 // scanIntents compares the bodies of payments with those of their intents.

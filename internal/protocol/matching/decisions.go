@@ -136,8 +136,17 @@ func digestEpochs(epochIDs []uint64) string {
 }
 
 func (p *pass) recordDecisions(done func(error)) {
+	decisions := p.listLastDecisions()
+	if len(decisions) == 0 {
+		done(nil)
+		return
+	}
+	runSteps(done, func(done func(error)) { p.readRecords(isDecision, done) }, func(done func(error)) { p.recordNewDecisions(decisions, done) })
+}
+
+func (p *pass) recordNewDecisions(decisions []*decisionRecord, done func(error)) {
 	var added []*decisionRecord
-	for _, decision := range p.listLastDecisions() {
+	for _, decision := range decisions {
 		key := decision.Action + ":" + decision.Target + "@" + formatTime(decision.Time.UnixNano())
 		if decision.isRestriction() { // An acknowledgement does not cover a later loss, which can undo its remedy.
 			key += "/" + digestEpochs(p.epochs)

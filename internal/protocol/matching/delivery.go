@@ -38,11 +38,16 @@ func (p *pass) deliverPayments(done func(error)) {
 		done(errors.New("the module catalog is not loaded yet"))
 		return
 	}
-	open, payments := p.listOpenRecords(), map[string]*candidate{}
+	maps.DeleteFunc(p.rejectionByKey, func(_ string, rejected rejection) bool { return p.Loop.GetElapsed() >= rejected.retryTime })
+	isOpenPayment := func(record *wire.LostPayment) bool { return isOpen(record) && !isDecision(record) }
+	p.runForRecordChunks(new([]byte), isOpenPayment, p.deliverChunk, done)
+}
+
+func (p *pass) deliverChunk(done func(error)) {
+	open, payments := p.listRecords(isOpen), map[string]*candidate{}
 	for _, record := range open {
 		payments[record.Key] = &candidate{body: record.Body}
 	}
-	maps.DeleteFunc(p.rejectionByKey, func(key string, _ rejection) bool { return payments[key] == nil })
 	var (
 		changed     []*wire.LostPayment
 		marks       = wire.IntentMarkList{HeldSinceUnixNanos: p.getLossStart()}

@@ -47,7 +47,7 @@ func TestLockedEntityDelaysOnlyItsOwnLostPayment(t *testing.T) {
 	}
 	p.startMatcher(bank)
 	require.Len(t, p.records, 4*maxConcurrency)
-	require.Len(t, (&pass{records: p.records}).listOpenRecords(), 1)
+	require.Len(t, (&pass{records: p.records}).listRecords(isOpen), 1)
 	require.NotNil(t, p.hold)
 }
 

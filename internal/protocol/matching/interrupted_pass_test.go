@@ -2,10 +2,12 @@ package matching
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
 )
 
 func TestRepeatedPaymentOfAnInterruptedPassReachesNoModule(t *testing.T) {
@@ -28,4 +30,20 @@ func TestRepeatedPaymentOfAnInterruptedPassReachesNoModule(t *testing.T) {
 	require.Equal(t, wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN, next.records["K"].State)
 	require.Equal(t, wire.LostPaymentKind_LOST_PAYMENT_KIND_REPEATED, next.records["K"].Kind)
 	require.NotNil(t, next.hold)
+}
+
+func TestLastCallsExpireWhileTheArchiveIsCompared(t *testing.T) {
+	p := newHeldPartition()
+	bank, settlingTime := simgateway.New(p.Scheduler), GetSettlingTime(&p.gateway)
+	p.hold.IsArchiveUnchecked = true
+	p.Schedule(settlingTime-2*time.Second, func() { p.hold.IsArchiveUnchecked = false })
+	var releaseTime time.Duration
+	p.interceptRequest = func(request *wire.Request) *wire.Response {
+		if request.GetEffectOperation().GetMatching().GetRelease() != nil {
+			releaseTime = p.GetElapsed()
+		}
+		return nil
+	}
+	p.startMatcher(bank)
+	require.InDelta(t, settlingTime+time.Second, releaseTime, float64(time.Second))
 }

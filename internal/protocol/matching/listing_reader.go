@@ -11,7 +11,6 @@ package matching
 // journal/resumable-matching.md has the alternatives.
 
 import (
-	"fmt"
 	"maps"
 	"time"
 
@@ -19,10 +18,9 @@ import (
 )
 
 const (
-	// Payments without a finished key are compared in batches of comparisonBatchCount, and only
-	// those that may be lost stay in memory: at most maxCandidateCount.
+	// Payments without a finished key are compared in batches of comparisonBatchCount, and only those that
+	// may be lost stay in memory. Once they are as many, they are recorded and marked before the next page.
 	comparisonBatchCount = 500_000
-	maxCandidateCount    = 2_000_000
 	// After maxReadingDuration a pass ends, so that the next one notices a cold start, a statement or another node's release.
 	maxReadingDuration = 10 * time.Second
 )
@@ -70,7 +68,7 @@ func (r *listingReader) hasLastPage() bool {
 	return r.position.PageCount > 0 && r.position.NextCursor == ""
 }
 
-// advance calls done with nil once kept has the candidates of the whole listing.
+// advance calls done with nil once kept has the candidates of the whole listing, or of a part.
 func (r *listingReader) advance(done func(error)) {
 	resume := func(err error) {
 		if err != nil {
@@ -95,7 +93,7 @@ func (r *listingReader) advance(done func(error)) {
 		done(errNothingToDo)
 	case r.isSaveDue():
 		r.saveSegment(resume)
-	case r.hasLastPage() && len(r.batch) == 0:
+	case r.hasLastPage() && len(r.batch) == 0, !r.hasLastPage() && len(r.kept) >= comparisonBatchCount:
 		done(nil)
 	case statement == nil && !r.keys.isRead:
 		r.steps = r.listIndexSteps()
@@ -136,9 +134,17 @@ func (r *listingReader) keepCandidates(done func(error)) {
 		return payment.isEmitted && !payment.hasIntent() && !payment.isRepeated && !payment.isDeclined
 	})
 	maps.Copy(r.kept, r.batch)
-	if clear(r.batch); len(r.kept) > maxCandidateCount {
-		done(r.discardListing(fmt.Errorf("%d payments are lost or pending, limit is %d", len(r.kept), maxCandidateCount)))
-		return
-	}
+	clear(r.batch)
 	done(nil)
+}
+
+// takeCandidates keeps only their keys, even beyond maxIndexedKeyCount, so that a later page's repeat of one is noticed.
+func (r *listingReader) takeCandidates() map[string]*candidate {
+	taken := r.kept
+	if r.kept = map[string]*candidate{}; !r.hasLastPage() {
+		for key := range taken {
+			r.keys.flagsByKey[makeShortKey(key)] |= keyListed
+		}
+	}
+	return taken
 }

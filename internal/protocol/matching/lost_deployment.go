@@ -44,7 +44,7 @@ func (p *pass) listEffectsOfOtherVersions(delivery *wire.LostPaymentDelivery) (e
 
 // findLostDeployment reports whether the hold has lost a deployment that may be of module. required joins their Module.Required.
 func (p *pass) findLostDeployment(module string) (required []string, isLost bool) {
-	for _, record := range p.listRecords(isDecision) {
+	for _, record := range p.decisionRecords {
 		var decision ledger.LostDecision
 		// requireSettledDecisions has decoded the open ones.
 		if json.Unmarshal(record.Body, &decision) != nil || decision.Action != actionDeploy ||

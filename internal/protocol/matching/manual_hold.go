@@ -14,7 +14,7 @@ import (
 
 // detectLoss ends the pass, and begins a manual hold, if the listing shows a payment of history that is gone.
 func (p *pass) detectLoss(done func(error)) {
-	hasLoss := len(p.listOpenRecords()) > 0
+	hasLoss := p.openRecordCount > 0
 	for key, payment := range p.comparison.candidates {
 		hasLoss = hasLoss || p.records[key] == nil && (payment.isLost() || payment.isEmittedDuringHold)
 	}

@@ -10,34 +10,58 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
-// markKeys marks the lost payments on every held partition, since a key does not show which one has emitted it.
-func (p *pass) markKeys(done func(error)) {
-	var paid wire.IntentMarkList
-	sinceUnixNanos := p.getLossStart()
-	if len(p.causes) > 0 {
-		for _, record := range p.listPaymentsOfHold() {
-			paid.Marks = append(paid.Marks, createPaidMark(record.Key, record.Body, sinceUnixNanos))
+// markingProgress lets a later pass continue markRecords.
+type markingProgress struct {
+	// The records before cursor are marked, with sinceUnixNanos, on the partitions of isHeld.
+	cursor         []byte
+	sinceUnixNanos int64
+	isHeld         []bool
+}
+
+// markRecords marks the lost payments on every held partition, since a key does not show which one has emitted it.
+func (p *pass) markRecords(done func(error)) {
+	current := markingProgress{sinceUnixNanos: p.getLossStart()}
+	for _, hold := range p.holds {
+		current.isHeld = append(current.isHeld, hold != nil)
+	}
+	progress := &p.comparison.marking
+	if progress.sinceUnixNanos != current.sinceUnixNanos || !slices.Equal(progress.isHeld, current.isHeld) {
+		*progress = current
+	}
+	p.runForRecordChunks(&progress.cursor, p.isPaymentOfHold, func(done func(error)) {
+		var paid wire.IntentMarkList
+		for _, record := range p.listRecords(p.isPaymentOfHold) {
+			paid.Marks = append(paid.Marks, createPaidMark(record.Key, record.Body, current.sinceUnixNanos))
 			if record.DeclinesHeld { // An earlier protocol has closed it, but not yet declined the held intents.
 				paid.ReplaceableUntilUnixNanos = max(paid.ReplaceableUntilUnixNanos, record.ClosedUnixNanos+int64(clockSkewMargin))
 			}
 		}
-	}
-	ownMarks := make([][]*wire.IntentMark, len(p.holds))
+		p.markHeldPartitions(func(int) *wire.IntentMarkList { return &paid }, done)
+	}, done)
+}
+
+// markIntents marks the candidates that are not lost, and the lost resolutions, each on its own partition.
+func (p *pass) markIntents(done func(error)) {
+	c, sinceUnixNanos, ownMarks := p.comparison, p.getLossStart(), make([][]*wire.IntentMark, len(p.holds))
 	// Only an intent that the executor settles needs no mark: the gateway has paid it in the present key scope.
-	areSettledUnaided := p.comparison.supplied == nil && len(p.causes) == 0
-	for _, key := range slices.Sorted(maps.Keys(p.comparison.candidates)) {
-		if payment := p.comparison.candidates[key]; !payment.isLost() && p.needsMark(payment, areSettledUnaided) {
+	areSettledUnaided := c.supplied == nil && len(p.causes) == 0
+	c.hasUnmarkedPart = c.hasUnmarkedPart || areSettledUnaided && c.isPartial()
+	for _, key := range slices.Sorted(maps.Keys(c.candidates)) {
+		if payment := c.candidates[key]; !payment.isLost() && p.needsMark(payment, areSettledUnaided) {
 			ownMarks[payment.intentPartition] = append(ownMarks[payment.intentPartition], createPaidMark(key, payment.body, sinceUnixNanos))
 		}
 	}
-	// One partition at a time, which bounds the memory.
+	p.markHeldPartitions(func(partition int) *wire.IntentMarkList {
+		return &wire.IntentMarkList{Marks: slices.Concat(ownMarks[partition], p.listResolvedMarks(partition))}
+	}, done)
+}
+
+// markHeldPartitions writes to one at a time, which bounds the memory.
+func (p *pass) markHeldPartitions(getMarks func(partition int) *wire.IntentMarkList, done func(error)) {
 	var steps []step
 	for partition, hold := range p.holds {
 		if hold != nil {
-			steps = append(steps, func(done func(error)) {
-				marks := slices.Concat(paid.Marks, ownMarks[partition], p.listResolvedMarks(partition))
-				p.writeMarks(partition, &wire.IntentMarkList{Marks: marks, ReplaceableUntilUnixNanos: paid.ReplaceableUntilUnixNanos}, done)
-			})
+			steps = append(steps, func(done func(error)) { p.writeMarks(partition, getMarks(partition), done) })
 		}
 	}
 	runSteps(done, steps...)
@@ -91,6 +115,6 @@ func (p *pass) writeMarks(partition int, list *wire.IntentMarkList, done func(er
 			Marks: batches[index], Subjects: list.Subjects, ReplaceableUntilUnixNanos: list.ReplaceableUntilUnixNanos,
 			ReplacedEffects: list.ReplacedEffects, HeldSinceUnixNanos: list.HeldSinceUnixNanos,
 		}
-		p.commitStep(partition, &wire.MatchingStep{Step: &wire.MatchingStep_Mark{Mark: batch}}, done, func(*wire.Response) { done(nil) })
+		p.commitBatch(partition, &wire.MatchingStep{Step: &wire.MatchingStep_Mark{Mark: batch}}, 0, done)
 	}, done)
 }

@@ -102,6 +102,7 @@ type gatewayMatcher struct {
 	comparison     *comparison
 	decisions      *lostDecisions
 	rejectionByKey map[string]rejection
+	held           heldPeriod
 
 	isRunning    bool
 	nextPassTime time.Duration
@@ -118,6 +119,7 @@ func (g *gatewayMatcher) runTick() {
 		g.operatorInput, g.nextInput = *g.nextInput, nil
 	}
 	if g.supplied == nil && g.attestedEpochs == nil && len(g.ListHoldingPartitions()) == 0 {
+		g.held = heldPeriod{}
 		g.suspendComparison()
 		return
 	}
@@ -125,7 +127,7 @@ func (g *gatewayMatcher) runTick() {
 	startTime, p := g.Loop.GetElapsed(), &pass{gatewayMatcher: g}
 	p.run(func(err error) {
 		now := g.Loop.GetElapsed()
-		g.isRunning, g.nextPassTime = false, now+min(restFactor*(now-startTime-p.readingDuration), maxRest)
+		g.isRunning, g.nextPassTime = false, now+min(restFactor*(now-startTime-p.readingDuration-p.statusDuration), maxRest)
 		if p.wasResponsible {
 			g.responsibleTime = now
 		}

@@ -141,6 +141,11 @@ func (p *pass) updateDecisions(decisions []*decisionRecord, areNew bool, done fu
 		}
 	}
 	var steps []step
+	if len(reader.batch) > 0 {
+		steps = append(steps, func(done func(error)) {
+			p.readRecords(func(record *wire.LostPayment) bool { return reader.batch[record.Key] != nil }, done)
+		})
+	}
 	if areNew && len(reader.batch) > 0 {
 		steps = append(steps, reader.createScanStep(reader.createRowScan))
 	}
@@ -161,8 +166,13 @@ func (p *pass) updateDecisions(decisions []*decisionRecord, areNew bool, done fu
 
 // requireSettledDecisions closes the open decisions whose remedy is in force, and ends the pass if any remains.
 func (p *pass) requireSettledDecisions(done func(error)) {
+	runSteps(done, func(done func(error)) { p.readRecords(isDecision, done) }, p.settleDecisions)
+}
+
+func (p *pass) settleDecisions(done func(error)) {
 	var decisions []*decisionRecord
-	for _, record := range p.listRecords(func(record *wire.LostPayment) bool { return isDecision(record) && isOpen(record) }) {
+	p.decisionRecords = p.listRecords(isDecision)
+	for _, record := range p.listRecords(isOpen) {
 		decision := &decisionRecord{record: record}
 		if err := json.Unmarshal(record.Body, &decision.LostDecision); err != nil {
 			done(fmt.Errorf("decode the record of a lost decision: %w", err))

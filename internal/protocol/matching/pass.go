@@ -36,8 +36,11 @@ type pass struct {
 	activeCodeHashes []map[string][]byte
 	// causes are those of all partitions and gateways, sorted. The hold is manual unless there is none.
 	causes []string
-	// records has the lost payments by key.
-	records map[string]*wire.LostPayment
+	// records has the lost payments and decisions that the present step needs, by key. openRecordCount is of all, at the last readRecords.
+	records         map[string]*wire.LostPayment
+	openRecordCount int
+	// decisionRecords are those of all lost decisions, from requireSettledDecisions on.
+	decisionRecords []*wire.LostPayment
 	// scope is the key scope of this pass's calls. hasOtherScope is true if a lost payment may have had another.
 	scope         uint64
 	hasOtherScope bool
@@ -45,12 +48,14 @@ type pass struct {
 	expiredKeyUnixNanos int64
 	// otherEffectsByName caches listEffectsOfOtherVersions.
 	otherEffectsByName map[string][]string
-	// otherRecords has the lost payments of each other gateway by key, during their delivery.
+	// otherRecords has those of each other gateway with the keys of records, during their delivery.
 	otherRecords map[string]map[string]*wire.LostPayment
 
 	wasResponsible bool
 	// readingDeadline is 0 unless the listingReader runs. readingDuration is the time that it has taken.
 	readingDeadline, readingDuration time.Duration
+	// statusDuration is the time for which the pass has waited for the partitions' statuses.
+	statusDuration time.Duration
 }
 
 func (p *pass) run(done func(error)) {
@@ -68,21 +73,53 @@ func (p *pass) selectSteps() []step {
 	case len(p.causes) == 0 && p.supplied == nil && (!p.hasOwnLoss() || slices.Equal(p.attestedEpochs, p.epochs)):
 		return []step{p.requireOwnStatement, p.requireExpiredCalls, p.confirmEpochs, p.releaseHolds}
 	case len(p.causes) == 0:
-		return []step{p.requireOwnStatement, p.selectComparison, p.compareListing, p.readRecords, p.detectLoss, p.markKeys, p.confirmEpochs, p.releaseHolds}
+		return []step{
+			p.requireOwnStatement, p.selectComparison, p.compareListing, p.readCandidateRecords, p.detectLoss, p.markIntents,
+			p.requireLastPart, p.confirmEpochs, p.reportInexactCount, p.releaseHolds,
+		}
 	case stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING:
 		return []step{
-			p.readLostDecisions, p.beginManualHolds, p.readRecords, p.recordDecisions, p.requireOwnStatement, p.selectComparison,
-			p.compareListing, p.reopenRecords, p.recordPayments, p.markKeys, p.confirmEpochs, p.finishComparison,
+			p.readLostDecisions, p.beginManualHolds, p.recordDecisions, p.requireOwnStatement, p.selectComparison,
+			p.compareListing, p.readCandidateRecords, p.reopenRecords, p.recordPayments, p.markIntents,
+			p.requireLastPart, p.requireExactCount, p.markRecords, p.confirmEpochs, p.finishComparison,
 		}
 	case stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE:
 		return []step{func(done func(error)) {
 			done(errors.New("the hold is manual; see 'quorate effects lost', and then run 'quorate effects release'"))
 		}}
 	}
-	return []step{p.requireStableStage, p.readRecords, p.requireSettledDecisions, p.deliverPayments, p.readRecords, p.requireAllClosed, p.releaseHolds}
+	return []step{p.requireStableStage, p.requireSettledDecisions, p.deliverPayments, p.requireAllClosed, p.releaseHolds}
 }
 
-func (p *pass) readHolds(done func(error)) { runSteps(done, p.readStatuses, p.requireCheckedArchive) }
+func (p *pass) readHolds(done func(error)) {
+	startTime := p.Loop.GetElapsed()
+	p.readStatuses(func(err error) {
+		if p.statusDuration = p.Loop.GetElapsed() - startTime; err != nil {
+			done(err)
+			return
+		}
+		p.recordHeldTime()
+		p.requireCheckedArchive(done)
+	})
+}
+
+// heldPeriod is a time in which this node has seen no change of the epochs, or of the holds.
+type heldPeriod struct {
+	description string
+	startTime   time.Duration
+}
+
+// recordHeldTime lets the last calls expire while the partitions compare their cold starts with the archive.
+func (p *pass) recordHeldTime() {
+	description := fmt.Append(nil, p.epochs)
+	for _, hold := range p.holds {
+		description = fmt.Appendln(description, hold != nil, hold.GetSinceUnixNanos(), hold.GetPeerFenceUnixNanos())
+	}
+	// A manual hold can begin again after a release that this node has not seen.
+	if string(description) != p.held.description || len(p.causes) > 0 {
+		p.held = heldPeriod{string(description), p.Loop.GetElapsed()}
+	}
+}
 
 func (p *pass) requireCheckedArchive(done func(error)) {
 	if partition := slices.IndexFunc(p.holds, (*wire.PaymentHold).GetIsArchiveUnchecked); partition >= 0 {

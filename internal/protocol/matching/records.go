@@ -1,6 +1,7 @@
 package matching
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,17 +12,60 @@ import (
 
 var stepRecordLostPayment = probe.NewStep("matching.record_lost_payment")
 
-func (p *pass) readRecords(done func(error)) {
-	p.records = map[string]*wire.LostPayment{}
-	p.scanRecords(p.gateway.Name, p.records, done)
+// A chunk of records ends at either bound, so that no number of lost payments exhausts the node's memory.
+const maxChunkRecordCount, maxChunkBytes = 1 << 16, 64 << 20
+
+// readRecords replaces p.records with those that isSelected accepts, and counts all open ones.
+func (p *pass) readRecords(isSelected func(*wire.LostPayment) bool, done func(error)) {
+	p.records, p.openRecordCount = map[string]*wire.LostPayment{}, 0
+	p.scanRecords(p.gateway.Name, p.records, func(record *wire.LostPayment) bool {
+		if isOpen(record) {
+			p.openRecordCount++
+		}
+		return isSelected(record)
+	}, done)
 }
 
-func (p *pass) scanRecords(gateway string, records map[string]*wire.LostPayment, done func(error)) {
+func (p *pass) readCandidateRecords(done func(error)) {
+	p.readRecords(func(record *wire.LostPayment) bool { return p.comparison.candidates[record.Key] != nil }, done)
+}
+
+func (p *pass) scanRecords(gateway string, records map[string]*wire.LostPayment, isSelected func(*wire.LostPayment) bool, done func(error)) {
 	p.scanOutbox(gateway, RecordPartition, wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS, func(page *wire.MatchingPage) {
 		for _, record := range page.LostPayments {
-			records[record.Key] = record
+			if isSelected(record) {
+				records[record.Key] = record
+			}
 		}
 	}, done)
+}
+
+// runForRecordChunks runs action with p.records set to each chunk of the records that isSelected accepts, from *cursor on.
+// It advances *cursor after each chunk but the last.
+func (p *pass) runForRecordChunks(cursor *[]byte, isSelected func(*wire.LostPayment) bool, action step, done func(error)) {
+	p.records = map[string]*wire.LostPayment{}
+	var nextCursor []byte
+	byteCount := 0
+	scan := &clusterScan{
+		queue: []outboxCursor{{p.gateway.Name, RecordPartition, &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS, Cursor: *cursor}}},
+		visit: func(_ outboxCursor, page *wire.MatchingPage) {
+			for _, record := range page.LostPayments {
+				if isSelected(record) {
+					p.records[record.Key], byteCount = record, byteCount+record.SizeVT()
+				}
+			}
+			nextCursor = page.NextCursor
+		},
+		isSatisfied: func() bool { return len(p.records) >= maxChunkRecordCount || byteCount >= maxChunkBytes },
+	}
+	runSteps(func(err error) {
+		if err != nil || len(nextCursor) == 0 {
+			done(err)
+			return
+		}
+		*cursor = nextCursor
+		p.runForRecordChunks(cursor, isSelected, action, done)
+	}, func(done func(error)) { p.runScan(scan, done) }, action)
 }
 
 func isOpen(record *wire.LostPayment) bool {
@@ -38,14 +82,9 @@ func (p *pass) listRecords(isSelected func(*wire.LostPayment) bool) (selected []
 	return selected
 }
 
-func (p *pass) listOpenRecords() []*wire.LostPayment { return p.listRecords(isOpen) }
-
-// listPaymentsOfHold omits the decisions, and the payments that were closed before the loss.
-func (p *pass) listPaymentsOfHold() []*wire.LostPayment {
-	sinceUnixNanos := p.getLossStart() - int64(clockSkewMargin)
-	return p.listRecords(func(record *wire.LostPayment) bool {
-		return !isDecision(record) && (isOpen(record) || record.ClosedUnixNanos >= sinceUnixNanos)
-	})
+// isPaymentOfHold is false for a decision, and for a payment that was closed before the loss.
+func (p *pass) isPaymentOfHold(record *wire.LostPayment) bool {
+	return !isDecision(record) && (isOpen(record) || record.ClosedUnixNanos >= p.getLossStart()-int64(clockSkewMargin))
 }
 
 // reopenRecords covers a loss that has kept a closed record, and lost the commit on another partition that had booked
@@ -53,16 +92,21 @@ func (p *pass) listPaymentsOfHold() []*wire.LostPayment {
 func (p *pass) reopenRecords(done func(error)) {
 	sinceUnixNanos, untilUnixNanos := p.getLossStart()+int64(clockSkewMargin), getRequiredPeriod(p.holds).untilUnixNanos-int64(clockSkewMargin)
 	var reopened []*wire.LostPayment
-	for _, record := range p.listPaymentsOfHold() {
+	for _, record := range p.listRecords(p.isPaymentOfHold) {
 		if sinceUnixNanos < record.ClosedUnixNanos && record.ClosedUnixNanos < untilUnixNanos && p.comparison.candidates[record.Key] != nil {
 			reopened = append(reopened, &wire.LostPayment{Key: record.Key, ClosedUnixNanos: record.ClosedUnixNanos})
 		}
 	}
+	if len(reopened) == 0 {
+		done(nil)
+		return
+	}
+	p.comparison.marking = markingProgress{}
 	runSteps(done, func(done func(error)) {
 		p.commitRecordBatches(reopened, func(list *wire.LostPaymentList) *wire.MatchingStep {
 			return &wire.MatchingStep{Step: &wire.MatchingStep_Reopen{Reopen: list}}
 		}, done)
-	}, p.readRecords)
+	}, p.readCandidateRecords)
 }
 
 func (p *pass) recordPayments(done func(error)) {
@@ -80,6 +124,7 @@ func (p *pass) recordPayments(done func(error)) {
 		done(nil)
 		return
 	}
+	p.comparison.marking = markingProgress{}
 	runSteps(done, func(done func(error)) { p.spreadManualHold(true, done) }, func(done func(error)) { p.writeRecords(added, done) })
 }
 
@@ -92,14 +137,26 @@ func (p *pass) writeRecords(records []*wire.LostPayment, done func(error)) {
 func (p *pass) commitRecordBatches(records []*wire.LostPayment, createStep func(*wire.LostPaymentList) *wire.MatchingStep, done func(error)) {
 	batches := splitBatches(records)
 	p.runForEach(len(batches), func(index int, done func(error)) {
-		p.commitStep(RecordPartition, createStep(&wire.LostPaymentList{Payments: batches[index]}), done, func(*wire.Response) { done(nil) })
+		p.commitBatch(RecordPartition, createStep(&wire.LostPaymentList{Payments: batches[index]}), 0, done)
 	}, done)
 }
 
+// commitBatch repeats a step that was refused for load, since a large loss has too many for a pass without any refusal.
+func (p *pass) commitBatch(partition int, batch *wire.MatchingStep, retryCount int, done func(error)) {
+	p.commitStep(partition, batch, func(err error) {
+		if errors.Is(err, ErrBusy) && retryCount < maxRequestRetryCount {
+			p.Loop.PostAfter(tickPeriod, func() { p.commitBatch(partition, batch, retryCount+1, done) })
+		} else {
+			done(err)
+		}
+	}, func(*wire.Response) { done(nil) })
+}
+
 func (p *pass) requireAllClosed(done func(error)) {
-	if openCount := len(p.listOpenRecords()); openCount > 0 {
-		done(fmt.Errorf("%d lost payments are open; see 'quorate effects lost'", openCount))
-		return
-	}
-	done(nil)
+	p.readRecords(func(*wire.LostPayment) bool { return false }, func(err error) {
+		if err == nil && p.openRecordCount > 0 {
+			err = fmt.Errorf("%d lost payments are open; see 'quorate effects lost'", p.openRecordCount)
+		}
+		done(err)
+	})
 }

@@ -23,12 +23,12 @@ func (p *pass) sharesListing(name string) bool {
 }
 
 func (p *pass) readOtherRecords(done func(error)) {
-	gateways, hasOpenRecord := p.ClusterConfig.Gateways, len(p.listOpenRecords()) > 0
+	gateways, hasOpenRecord := p.ClusterConfig.Gateways, len(p.records) > 0
 	p.otherRecords = map[string]map[string]*wire.LostPayment{}
 	p.runForEach(len(gateways), func(index int, done func(error)) {
 		if name := gateways[index].Name; hasOpenRecord && name != p.gateway.Name {
 			p.otherRecords[name] = map[string]*wire.LostPayment{}
-			p.scanRecords(name, p.otherRecords[name], done)
+			p.scanRecords(name, p.otherRecords[name], func(record *wire.LostPayment) bool { return p.records[record.Key] != nil }, done)
 		} else {
 			done(nil)
 		}

@@ -27,3 +27,19 @@ func TestListsOfAnUnknownGatewayAreRefused(t *testing.T) {
 		require.Equal(t, wire.Code_CODE_NOT_FOUND, leader.call(&wire.Request{Operation: list}).Code)
 	}
 }
+
+func TestListOfPendingIntentsHasThoseOfEveryEarlierReceipt(t *testing.T) {
+	c := newTestCluster(t, 1, 2, 3)
+	require.Equal(t, wire.Code_CODE_OK, c.sendOperation(&wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_PAUSE}).Code)
+	listPending := func() *wire.Response {
+		return c.groups[0].getLeader().call(&wire.Request{Operation: &wire.Request_ListEffects{ListEffects: &wire.ListEffectsRequest{Pending: true}}})
+	}
+	c.groups[0].commitInterval = 100 * time.Millisecond
+	require.Equal(t, wire.Code_CODE_OK, c.call(c.newCommand("emit:a/1:claim add:b/1:a", "a/1", "b/1")).Code)
+	require.Len(t, listPending().GetEffects().GetIntents(), 1)
+
+	c.blockMessagesTo(1)
+	c.start(c.newCommand("emit:a/1:stranded add:b/1:a", "a/1", "b/1"))
+	c.RunFor(time.Second)
+	require.Contains(t, listPending().Message, "awaits the outcome")
+}

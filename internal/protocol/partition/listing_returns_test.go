@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
@@ -176,6 +177,36 @@ func TestReturnsOfUnreadPaymentsCostOneMoreReading(t *testing.T) {
 	l.RunFor(3 * time.Minute)
 	require.False(t, l.isHeld())
 	require.Equal(t, 2, readingCount)
+}
+
+func TestReturnsExcuseNoOmittedPaymentOnceALossIsKnown(t *testing.T) {
+	for _, omittedKey := range []string{"omitted", ""} {
+		l := newPagedListing(t)
+		l.payments[10*listingPageSize+2], l.payments[11*listingPageSize] = matching.Payment{Key: "omitted", Body: []byte(`{}`)}, lostListedPayment
+		l.useKeyCursors(listingPageSize-1, omittedKey)
+		l.startNode(0)
+		l.RunFor(10 * time.Minute)
+		require.Contains(t, l.listLostKeys(), lostListedPayment.Key)
+		stage := l.group.getLeader().paymentHolds.List[0].Stage
+		require.Equal(t, omittedKey != "", stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING, "omitted key %q", omittedKey)
+	}
+}
+
+func TestManualHoldEndsItsComparisonWithTheFirstExactReading(t *testing.T) {
+	l, readingCount := newPagedListing(t), 0
+	l.payments[0] = lostListedPayment
+	l.interceptPage = func(offset int) *executor.Reply {
+		if offset == 0 {
+			readingCount++
+		} else if offset == 4*listingPageSize && len(l.payments) > listedPaymentCount-min(readingCount, 3) {
+			l.returnPayment(len(l.payments) - 1)
+		}
+		return nil
+	}
+	l.startNode(0)
+	l.RunFor(10 * time.Minute)
+	require.Equal(t, wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE, l.group.getLeader().paymentHolds.List[0].Stage)
+	require.Equal(t, 4, readingCount)
 }
 
 func TestKnownBugReturnsInBothReadingsExcuseAnOmittedPayment(t *testing.T) {

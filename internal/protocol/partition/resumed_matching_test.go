@@ -21,6 +21,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 const (
@@ -166,6 +167,20 @@ func TestEachLeaderContinuesTheScanOfAllRows(t *testing.T) {
 	}
 	require.ElementsMatch(t, []string{"lost", resubmittedKey}, l.listLostKeys())
 	require.Less(t, l.pageCountByKind[wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS], 3*rowPageCount/2)
+}
+
+func TestKnownBugLostPaymentMakesTheHoldReadAllOldKeys(t *testing.T) {
+	l := newPagedListing(t)
+	l.rowKeys, l.payments[0] = make([]string, 40), lostListedPayment
+	l.startNode(0)
+	l.RunFor(3 * time.Minute)
+	require.Equal(t, []string{lostListedPayment.Key}, l.listLostKeys())
+	knownbug.ExpectFailure(t, "hold_scans_all_rows", func() error {
+		if pageCount := l.pageCountByKind[wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS]; pageCount >= len(l.rowKeys) {
+			return fmt.Errorf("one lost payment has cost %d pages of old keys", pageCount)
+		}
+		return nil
+	})
 }
 
 func TestStoredListingDoesNotOutlastAColdStart(t *testing.T) {

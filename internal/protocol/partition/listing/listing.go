@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
@@ -17,6 +19,9 @@ const (
 	defaultListedEffects = 100
 	maxListedEffects     = 1000
 	maxListedEffectBytes = 4 << 20
+	// outcomeTimeout is below request.Timeout, so that the refusal names its cause.
+	outcomeTimeout      = request.Timeout - 200*time.Millisecond
+	outcomePollInterval = 5 * time.Millisecond
 )
 
 // Lister has no state of its own.
@@ -46,7 +51,7 @@ func (l *Lister) ServeEffectList(r *request.Request, operation *wire.ListEffects
 	if limit == 0 {
 		limit = defaultListedEffects
 	}
-	l.RunWhenCurrent(r, func() {
+	readList := func() {
 		list := &wire.EffectList{}
 		reads := l.GetMachine().RecordReads(func() {
 			if operation.FirstPaymentKey != nil {
@@ -58,7 +63,30 @@ func (l *Lister) ServeEffectList(r *request.Request, operation *wire.ListEffects
 		if l.CheckMachine() {
 			l.HoldCheckedAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}}, reads)
 		}
+	}
+	l.RunWhenCurrent(r, func() {
+		if operation.Pending {
+			l.awaitOutcomes(r, l.Status.Term, l.GetMachine().GetHolds().ListParticipantHolds(), readList)
+		} else {
+			readList()
+		}
 	})
+}
+
+// awaitOutcomes runs read once the partition has logged the outcomes of undecided. Their receipts may precede r, and their intents follow that.
+func (l *Lister) awaitOutcomes(r *request.Request, term uint64, undecided *holds.ParticipantHolds, read func()) {
+	switch {
+	case r.IsAnswered():
+	case !l.IsLeading() || l.Status.Term != term:
+		l.Requests.Redirect(r)
+	case undecided.HaveEnded(l.GetMachine().GetHolds()):
+		read()
+	case l.Loop.GetElapsed()-r.Arrival >= outcomeTimeout:
+		l.Requests.Refuse(r, wire.Code_CODE_UNAVAILABLE,
+			"partition %d awaits the outcome of a cross-partition command, which may have intents; 'quorate status' shows its locks", l.ID)
+	default:
+		l.Loop.PostAfter(outcomePollInterval, func() { l.awaitOutcomes(r, term, undecided, read) })
+	}
 }
 
 func (l *Lister) serveMatchingScan(r *request.Request, operation *wire.ListEffectsRequest) {
