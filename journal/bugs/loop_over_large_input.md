@@ -20,4 +20,4 @@ An instance reserves a 64th more address space. A valid run with over 4 million 
 
 **What the model misses.** Up to 8,192 real misses in each slice, and those within one range. A module that was built without an instruction limit has none on misses either.
 
-**Tests.** `TestInstructionLimitEndsALoopOverALargeInput`, which was the expected failure, `TestCacheMissCountDoesNotDependOnEarlierRuns` and `TestCacheMissLimitIncludesCallees` in `internal/process/sandbox`.
+**Tests.** `TestInstructionLimitEndsALoopOverALargeInput`, which was the expected failure, `TestCacheMissLimitAppliesFromProtocol5`, `TestCacheMissCountDoesNotDependOnEarlierRuns` and `TestCacheMissLimitIncludesCallees` in `internal/process/sandbox`.

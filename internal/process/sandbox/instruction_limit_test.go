@@ -9,6 +9,8 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/sandbox"
 	"github.com/nivara-health/quorate/internal/testmodules/echo"
@@ -133,6 +135,18 @@ func TestInstructionLimitAppliesFromProtocol4(t *testing.T) {
 		p := newEchoPartition(t)
 		p.protocolVersion = protocolVersion
 		require.Equal(t, expectedCode, p.runCommand(p.encodeRequest(echo.Message{Fault: "loop", CallCount: 2})).Rejection.GetCode())
+	}
+}
+
+func TestCacheMissLimitAppliesFromProtocol5(t *testing.T) {
+	request := `{"id": "s1", "padding": "` + strings.Repeat("x", 30_000) + `"}`
+	payload := loadModule(t, sharedLoader, buildCacheMiss).newInvocation(t, "follow_indexes", request).Request
+	for protocolVersion, expectedLimit := range map[uint32]string{version.Fourth: "100000000 instructions", version.Fifth: "4000000 cache misses"} {
+		p := newPartitionWithModules(t, buildCacheMiss)
+		p.protocolVersion = protocolVersion
+		command := &wire.Command{Id: coretest.MakeID(p.getUnixNanos(), 1), Module: "cachemiss", Handler: "follow_indexes", Home: "subject:s1", Payload: payload}
+		result := p.applyItem(&corepb.Item{Operation: &corepb.Item_Command{Command: command}})
+		require.Contains(t, result.Record.Rejection.GetMessage(), expectedLimit)
 	}
 }
 

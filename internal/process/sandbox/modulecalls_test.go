@@ -45,13 +45,18 @@ type echoPartition struct {
 }
 
 func newEchoPartition(t testing.TB) *echoPartition {
-	p := &echoPartition{t: t, store: kvtest.NewStore(), protocolVersion: version.Second}
+	p := newPartitionWithModules(t, buildCallee, buildCaller)
 	p.handler = loadModule(t, sharedLoader, buildCaller).schema.GetHandler("echo")
+	return p
+}
+
+func newPartitionWithModules(t testing.TB, builds ...func() (*wire.Artifact, error)) *echoPartition {
+	p := &echoPartition{t: t, store: kvtest.NewStore(), protocolVersion: version.Second}
 	config := core.Config{Placement: &placement.Table{PartitionCount: 1}, Store: p.store, Loader: sharedLoader}
 	var err error
 	p.machine, err = core.Open(config, 0)
 	require.NoError(t, err)
-	for _, build := range []func() (*wire.Artifact, error){buildCallee, buildCaller} {
+	for _, build := range builds {
 		artifact, err := build()
 		require.NoError(t, err)
 		codeHash := execution.ComputeCodeHash(artifact)
