@@ -72,3 +72,23 @@ func TestStallsUnderSaturationMoveNoLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestStallsThatKeepVisitingEveryNodeMoveNoLeader(t *testing.T) {
+	c := startDeployedCluster(t, 1)
+	stallInTurn := func() {
+		for _, m := range c.machines[1:4] {
+			c.throttleMachines([]*machine{m}, 20, 80*time.Millisecond, 20*time.Millisecond)
+			c.scheduler.RunFor(15 * time.Second)
+		}
+	}
+	// The nodes learn that their stalls recur.
+	stallInTurn()
+	stallInTurn()
+	term := c.machines[5].GetLeaderTable().Notices[0].Term
+	stallInTurn()
+	require.Equal(t, term, c.machines[5].GetLeaderTable().Notices[0].Term)
+
+	c.scheduler.RunFor(3 * time.Minute)
+	c.throttleMachines(c.machines[1:2], 5, 80*time.Millisecond, 20*time.Millisecond)
+	require.Greater(t, c.machines[5].GetLeaderTable().Notices[0].Term, term)
+}

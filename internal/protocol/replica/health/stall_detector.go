@@ -14,6 +14,8 @@ const (
 	stallShareDivisor = 3
 	// stallFreePeriod is how long a process must have had no stall to take over from a stalling one.
 	stallFreePeriod = LeaseTicks * TickPeriod
+	// A process that begins stalling again within recurrencePeriod takes over from none for as long, since its own next stall is due.
+	recurrencePeriod = 3 * time.Minute
 	// From saturatedShare of the processors in use, the load explains late timers. Leadership would take that load along.
 	saturatedShare = 0.9
 )
@@ -27,6 +29,8 @@ type StallDetector struct {
 	// excessStallTime is a leaky bucket of the stalls' durations.
 	excessStallTime time.Duration
 	stallingUntil   time.Duration
+	// recurringUntil is recurrencePeriod after the last time that stalling began again.
+	recurringUntil time.Duration
 	// isSelfSaturated is true while the process itself uses its processors fully.
 	isSelfSaturated bool
 	// saturatedUntil is DistrustPeriod after the last time that any processes did.
@@ -49,6 +53,9 @@ func (d *StallDetector) ObserveEvent(now time.Duration) (delay time.Duration) {
 	if d.isSelfSaturated {
 		d.excessStallTime = 0
 	} else if d.excessStallTime > maxExcessStallTime {
+		if d.stallingUntil != 0 && !d.IsStalling(now) && now < d.stallingUntil+recurrencePeriod {
+			d.recurringUntil = now + recurrencePeriod
+		}
 		d.excessStallTime, d.stallingUntil = maxExcessStallTime, now+DistrustPeriod
 	}
 	return delay
@@ -70,7 +77,7 @@ func (d *StallDetector) IsStalling(now time.Duration) bool { return now < d.stal
 
 // IsStallFree begins after IsStalling has ended, so that stalls which all nodes shared move no leader when they end.
 func (d *StallDetector) IsStallFree(now time.Duration) bool {
-	return now >= max(d.lastStallTime, d.stallingUntil, d.saturatedUntil)+stallFreePeriod
+	return now >= max(d.lastStallTime, d.stallingUntil, d.recurringUntil, d.saturatedUntil)+stallFreePeriod
 }
 
 // isPunctual reports whether there was no stall at all within DistrustPeriod. The start counts as one.
