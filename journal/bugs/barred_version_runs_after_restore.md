@@ -6,7 +6,7 @@
 
 **Cause.** Only the payment hold read the lost decisions, after the partitions had begun to serve, and it keeps them on one partition.
 
-**Fix.** Every partition has logged the deployment itself. During a hold for its own history, its leader reads its discarded entries before it takes a command, and refuses each new one that
+**Fix.** Every partition has logged the deployment itself. During a hold for its own history, each replica reads its discarded entries, and the leader then refuses each new one that
 could run a barred version, also by a call (`partition/versiongate`). The bar ends with a version that has the names, or with the hold. The earlier objection, that commands would then need the
 archive after a power loss, fell with [`old_disks_serve_while_archive_unreadable`](old_disks_serve_while_archive_unreadable.md).
 
@@ -16,7 +16,8 @@ archive after a power loss, fell with [`old_disks_serve_while_archive_unreadable
 | A logged bar | It needs protocol 5, so it misses the restore of every released cluster. |
 | Deploy the lost version again unaided | A restore is often meant to undo it. |
 
-**Cost.** Each new leader reads the partition's discarded segments once while the hold lasts, and takes no command until then, also in an archive outage. After an ordinary cold start, that is the lineages and
+**Cost.** Each process reads its partitions' discarded segments once while the hold lasts. As a leader it takes no command until then, unless it has started during the hold of an ordinary cold start.
+At first only leaders read them, so a change of leader during a hold and an archive outage stopped commands (`TestNewLeaderTakesCommandsDuringAHoldAndAnArchiveOutage`). After an ordinary cold start, that is the lineages and
 usually no segment. After `--until`, it is all that was discarded; that time was not measured.
 
 **Not covered.** A partition that had not archived the activation cannot know it. Neither can one whose segment with it is unreadable three times. Sends and timers that the version had accepted still run. No money leaves on any of these, as before.

@@ -55,7 +55,7 @@ func connectRecovery(p *Partition) {
 		OnHalt:         p.readiness.MarkUnready,
 	}
 	p.epochClock = &epochclock.Clock{Replica: p.view}
-	p.readiness.Versions = &versiongate.Gate{Replica: p.view}
+	p.readiness.Versions = &versiongate.Gate{Replica: p.view, ColdStart: p.coldStartCheck}
 	p.readiness.Replica, p.readiness.ColdStart, p.readiness.Clock = p.view, p.coldStartCheck, p.epochClock
 	p.archiving = archiving.NewDriver(archiving.Config{
 		Replica: p.view, ColdStart: p.coldStartCheck, Loader: c.Loader, Frontier: c.Frontier, GetLeader: c.GetLeader,

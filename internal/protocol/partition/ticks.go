@@ -39,6 +39,7 @@ func (p *Partition) runBusyTick() {
 		return
 	}
 	p.epochClock.CheckEpochClock()
+	p.readiness.Versions.AdvanceSearch()
 	p.readiness.UpdateReadiness(p.verifier)
 	p.outcomes.WakeLockWaiters()
 	p.queries.WakeSessionWaiters()
@@ -60,6 +61,7 @@ func (p *Partition) runIdleTick() {
 	}
 	p.queries.DropExpiredRows()
 	p.epochClock.CheckEpochClock()
+	p.readiness.Versions.AdvanceSearch()
 	p.digests.PollDigests(p.digests.Tracker.ListDifferingPeers()) // A diverged peer then polls the others.
 	if p.status.CaughtUp && p.machine != nil {
 		p.verifier.AnnounceKey(p.status.Leader)

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -73,6 +74,24 @@ func TestBarOfALostDeploymentOutlastsAColdStartAndEndsWithTheRelease(t *testing.
 	c.group.beginEpoch(4)
 	c.RunFor(3 * time.Second)
 	c.requireResult("3", c.call(c.newCommand("add:a/1:a", "a/1")))
+}
+
+func TestNewLeaderTakesCommandsDuringAHoldAndAnArchiveOutage(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		c := matchedCluster{attachArchive(t, newTestCluster(t, 1, 1, 3))}
+		for _, replica := range c.group.replicas {
+			replica.setArchive(c.archive)
+		}
+		c.config.IsRestored = isRestored
+		c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
+		c.group.beginEpoch(2)
+		c.RunFor(10 * time.Second)
+		c.archiveErr = errors.New("outage")
+		c.group.elect(2, true)
+		c.RunFor(time.Second)
+		require.True(t, c.group.getLeader().IsHoldingPayments())
+		c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
+	}
 }
 
 func TestVersionFromAnEarlierControlLeaderRunsOnlyUnderItsProtocol(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
@@ -18,6 +19,7 @@ import (
 // Gate belongs to the apply loop.
 type Gate struct {
 	*view.Replica
+	ColdStart *coldstart.Check
 
 	lost *lostDeployments
 	// featureErrors caches checkFeatures.

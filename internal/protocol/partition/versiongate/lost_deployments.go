@@ -1,7 +1,7 @@
 package versiongate
 
 // A restore or an accepted loss can discard a deployment whose Module.Required bars the version that is active again.
-// Every partition has logged that deployment itself, so its leader reads it from the partition's own discarded entries.
+// Every partition has logged that deployment itself, so each replica reads it from the partition's own discarded entries.
 // The bar ends with a version that has the names, or with the payment hold, whose release needs an operator's decision.
 
 import (
@@ -35,37 +35,47 @@ type lostDeployments struct {
 	bars                         []ledger.LostDecision
 	isReading, isRead, hasFailed bool
 	unreadableCount              int
+	// followsComparison is true if this process has seen the epoch begin, when no hold shows an accepted loss yet.
+	followsComparison bool
 }
 
-// findLossStart returns 0 unless the partition holds payments for a loss of its own history.
-func (g *Gate) findLossStart() (sinceUnixNanos int64) {
+// findLoss returns 0 unless the partition holds payments for a loss of its own history. isKnown is true if that
+// follows a restore or is manual, and so is more than the precaution after each cold start.
+func (g *Gate) findLoss() (sinceUnixNanos int64, isKnown bool) {
 	for index := range g.Cluster.Gateways {
 		if loss, isHeld := g.GetMachine().GetLostHistory().FindPossibleLoss(g.Cluster.Gateways[index].Name); isHeld && !loss.IsOfPeer {
 			sinceUnixNanos = wire.SelectEarlierStart(sinceUnixNanos, loss.SinceUnixNanos)
+			isKnown = isKnown || loss.ManualHold != nil || g.Cluster.IsRestored && loss.ReleasedClusterID != g.Cluster.ID
 		}
 	}
-	return sinceUnixNanos
+	return sinceUnixNanos, isKnown
 }
 
-// GetUncheckedReason is empty unless this replica leads and does not know yet which deployments are lost. It then begins to read them.
-func (g *Gate) GetUncheckedReason() string {
-	if g.Archive == nil || !g.IsLeading() {
-		return ""
+// AdvanceSearch runs at each tick of every replica, so that an election does not wait for the archive.
+// It reports whether commands must wait for the search.
+func (g *Gate) AdvanceSearch() bool {
+	if g.Archive == nil || !g.Status.CaughtUp {
+		return false
 	}
-	sinceUnixNanos, epochID := g.findLossStart(), g.GetMachine().GetLineage().GetEpoch()
+	sinceUnixNanos, isKnown := g.findLoss()
 	if sinceUnixNanos == 0 {
-		return ""
+		return false
 	}
-	if g.lost == nil || g.lost.epochID != epochID || g.lost.sinceUnixNanos > sinceUnixNanos {
-		g.lost = &lostDeployments{epochID: epochID, sinceUnixNanos: sinceUnixNanos}
+	if epochID := g.GetMachine().GetLineage().GetEpoch(); g.lost == nil || g.lost.epochID != epochID || g.lost.sinceUnixNanos > sinceUnixNanos {
+		g.lost = &lostDeployments{epochID: epochID, sinceUnixNanos: sinceUnixNanos, followsComparison: !g.ColdStart.MayArchiveEpoch()}
 	}
-	if g.lost.isRead {
-		return ""
-	}
-	if !g.lost.isReading {
+	if !g.lost.isRead && !g.lost.isReading && g.ColdStart.MayArchiveEpoch() {
 		g.readLostDeployments(g.lost)
 	}
-	return "the partition has had a cold start, and its leader is searching the archive for lost deployments"
+	return !g.lost.isRead && (isKnown || g.lost.followsComparison)
+}
+
+// GetUncheckedReason is empty unless this replica leads and must first learn which deployments are lost.
+func (g *Gate) GetUncheckedReason() string {
+	if g.AdvanceSearch() && g.IsLeading() {
+		return "the partition has had a cold start, and its leader is searching the archive for lost deployments"
+	}
+	return ""
 }
 
 func (g *Gate) readLostDeployments(lost *lostDeployments) {
@@ -105,7 +115,10 @@ func (g *Gate) selectBars(deployments []ledger.LostDecision) (bars []ledger.Lost
 
 // listBars returns the lost deployments that are in force.
 func (g *Gate) listBars() []ledger.LostDecision {
-	if g.lost == nil || len(g.lost.bars) == 0 || g.lost.epochID != g.GetMachine().GetLineage().GetEpoch() || g.findLossStart() == 0 {
+	if g.lost == nil || len(g.lost.bars) == 0 || g.lost.epochID != g.GetMachine().GetLineage().GetEpoch() {
+		return nil
+	}
+	if sinceUnixNanos, _ := g.findLoss(); sinceUnixNanos == 0 {
 		return nil
 	}
 	return g.lost.bars
