@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -15,10 +16,10 @@ import (
 )
 
 func TestCutOffNodeStopsAcceptingARevokedToken(t *testing.T) {
-	t.Parallel()
 	network := &localcluster.Network{}
 	t.Cleanup(network.Close)
-	cluster := startLocalCluster(t, localcluster.Options{NodeCount: 3, PartitionCount: 1, ConfigureNode: network.ConfigureNode})
+	l := startLineageTest(t, localcluster.Options{NodeCount: 3, PartitionCount: 1, ConfigureNode: network.ConfigureNode})
+	cluster := l.old
 	require.NoError(t, network.GetError())
 	clusterFlag := "--cluster=" + cluster.GetClusterFilePath()
 	token := strings.TrimSpace(runCommand(t, 0, "token", "create", "auditor", "--role", "audit", clusterFlag).stdout)
@@ -41,6 +42,8 @@ func TestCutOffNodeStopsAcceptingARevokedToken(t *testing.T) {
 	}
 	waitForStatus(http.StatusOK)
 
+	// The archive would tell the isolated node of the revocation before its lease ends.
+	require.NoError(t, os.Remove(l.mountPath))
 	setLinks(localcluster.LinkReset)
 	tokenID := fmt.Sprintf("%.8x", sha256.Sum256([]byte(token)))
 	// The command line would tell the isolated node itself, so only n1 is asked.

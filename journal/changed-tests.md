@@ -1071,6 +1071,7 @@ No second model has read these changes.
 | `TestColdStartAcrossAnAcceptedGapHasAManualHold` and `TestReturningOriginalDoesNotDisplaceItsSuccessor` no longer wait for service without the archive | There is none. The first now requires `not serving`. |
 | `TestVersionFromAnEarlierControlLeaderRunsOnlyUnderItsProtocol` requires that no request runs, instead of a refused activation | A leader [cannot refuse that](bugs/old_nodes_accept_later_feature.md). |
 | `TestKeptTokensOmitOneRevokedInAnArchiveOutage` is replaced by `TestWithdrawalOfATokenSucceedsOnlyOnceARestoreWouldKeepIt` | No restore can know a revocation that never left the lost cluster. The test requires that it does not succeed. |
+| `TestCutOffNodeStopsAcceptingARevokedToken` also removes the archive | The isolated node now [reads the revocation there](bugs/revoked_token_after_split.md), and answered 401 instead of 503. Without the archive, only the lease can stop it, as before. |
 
 | `TestLargeSegmentsWaitForTheMemoryOfEarlierWrites` is deleted | Its semaphore is gone. The queue of unwritten segments has the same 64 MiB for every write, and `TestLeadersOfANodeShareABudgetForUnwrittenSegments` covers it. |
 | `flow`'s model passes the request to `RecordAnswer` | The signature has changed. All its requests have one caller, as before. |

@@ -47,7 +47,7 @@ They reach the lost ID by themselves. Each replica now reads the last archived s
 The partition then takes no command until its clock is 3 s past that stamp, which covers the 2 s between segments, and the fence and the payment hold move there.
 
 On three real processes with clocks 20 s slow, `TestRollbackWithUncorrectedSlowClocksRunsNoLostCommandAgain` runs a lost command again without the fix. So do
-`TestArchiveKeepsUncorrectedSlowClocksFromRunningALostCommand` and `TestUnreadableArchiveDelaysNoCommandAndMovesTheFenceLater`. `TestPaymentHoldCoversTheLostTimeInTheArchive` covers the hold.
+`TestArchiveKeepsUncorrectedSlowClocksFromRunningALostCommand` and `TestSlowClocksRunNoLostCommandDuringOrAfterAnArchiveOutage`. `TestPaymentHoldCoversTheLostTimeInTheArchive` covers the hold.
 
 **Cost:** If the lost history had the wrong, fast clock, the partition waits for that time or for a restore. An unreadable archive delays nothing, since commands must continue without it.
 
