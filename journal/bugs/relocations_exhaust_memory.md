@@ -7,4 +7,7 @@ before the next sync.
 
 **Fix.** No group begins a step while 32 MiB of the log are not synced. It is asked again within 100 ms.
 
-**Test.** `TestRelocationsOfManyGroupsDoNotOutrunTheDisk`.
+The next profile had 167 MB of memtable chunks. A checkpoint that carried a module's ledger entry into the next memtable copied it, and the chunk of 1 MiB then stayed, uncounted, for the small records
+behind it. Such a value is now shared.
+
+**Tests.** `TestRelocationsOfManyGroupsDoNotOutrunTheDisk` and `TestCarriedSharedValueIsNotCopied`.

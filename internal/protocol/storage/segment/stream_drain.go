@@ -21,15 +21,17 @@ var (
 type carriedWrite struct {
 	key, value                 []byte
 	createdEntry, deletedEntry uint64
+	// A shared value is not copied: its chunk would stay for as long as any later record in it.
+	isShared bool
 }
 
 // appendUncommitted appends the writes that entries after committedEntry have made to m.
 func appendUncommitted(writes []carriedWrite, m *memtable, committedEntry uint64) []carriedWrite {
 	for index := m.firstIndex; index < len(m.records); index++ {
 		if r := &m.records[index]; r.createdEntry > committedEntry {
-			writes = append(writes, carriedWrite{m.getKey(r), m.getValue(r), r.createdEntry, r.deletedEntry})
+			writes = append(writes, carriedWrite{m.getKey(r), m.getValue(r), r.createdEntry, r.deletedEntry, r.isShared})
 		} else if r.deletedEntry > committedEntry && r.deletedEntry != noEntry {
-			writes = append(writes, carriedWrite{m.getKey(r), nil, r.deletedEntry, r.deletedEntry})
+			writes = append(writes, carriedWrite{m.getKey(r), nil, r.deletedEntry, r.deletedEntry, false})
 		}
 	}
 	return writes
@@ -40,7 +42,13 @@ func (s *stream) repeatWrites(writes []carriedWrite) {
 	for _, write := range writes {
 		stepCarryWrite.Record()
 		position := s.getPosition(write.key)
-		s.selectMemtable(position).addRecord(position, write.key, write.value, write.createdEntry, write.deletedEntry)
+		m := s.selectMemtable(position)
+		if write.isShared {
+			m.addRecord(position, write.key, nil, write.createdEntry, write.deletedEntry)
+			m.shareLastValue(write.value)
+		} else {
+			m.addRecord(position, write.key, write.value, write.createdEntry, write.deletedEntry)
+		}
 	}
 }
 
@@ -130,7 +138,7 @@ func (s *stream) drainRecent(committedEntry uint64, maySeal bool, retainedStart 
 		case r.position < retainedStart:
 			s.boundary, liveBytes = max(s.boundary, r.position+1), liveBytes+r.getSize()
 		default:
-			writes = append(writes, carriedWrite{recent.getKey(r), recent.getValue(r), r.createdEntry, r.deletedEntry})
+			writes = append(writes, carriedWrite{recent.getKey(r), recent.getValue(r), r.createdEntry, r.deletedEntry, r.isShared})
 			r.deletedEntry = committedEntry
 		}
 	}
