@@ -66,7 +66,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	yield.Enable()
 	if nodeConfig.UseHugePages {
-		startHugeHeap(heapContext)
+		startHugeHeap(heapContext, func() bool { return memorybudget.HasSpareMemory(nodeConfig.GetCacheScale()) })
 	}
 	certificates, err := loadCertificates(nodeConfig)
 	if err != nil {

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"runtime"
-	"runtime/debug"
 	"strings"
 	"time"
 	"unsafe"
@@ -21,14 +20,16 @@ const (
 	// While the node serves, a slow fault is followed by a pause of growthPauseFactor times its duration.
 	// The allocator needs the new pages only at the end of the next cycle of the collector.
 	growthPauseFactor = 4
+	pagesPerCheck     = 16
 )
 
 // startHugeHeap backs the lowest addresses of the heap, which the allocator prefers, with huge
 // pages. Go has no setting for that. It must run before the process has allocated much.
 //
 // In a virtual machine the first fault on a huge page can take 9 ms. So one goroutine
-// takes these faults ahead of the allocator, until ctx ends.
-func startHugeHeap(ctx context.Context) {
+// takes these faults ahead of the allocator, until ctx ends. Those include the pages that the
+// runtime has released to keep its limit, so it stops wherever hasSpareMemory is false.
+func startHugeHeap(ctx context.Context, hasSpareMemory func() bool) {
 	reserve := allocateUninitialized(hugeHeapBytes)
 	err := unix.Madvise(reserve, unix.MADV_HUGEPAGE)
 	// Go never unmaps its heap, and populating changes no content, so the range may hold other objects.
@@ -41,6 +42,9 @@ func startHugeHeap(ctx context.Context) {
 	populatePages := func(size uint64, pauseFactor time.Duration) {
 		// This fails before Linux 5.14.
 		for offset := uintptr(0); offset < uintptr(min(size, hugeHeapBytes)); offset += hugePageBytes {
+			if offset%(pagesPerCheck*hugePageBytes) == 0 && !hasSpareMemory() {
+				return
+			}
 			adviseHugePage(address+offset, 1, unix.MADV_POPULATE_WRITE, pauseFactor)
 		}
 	}
@@ -48,10 +52,7 @@ func startHugeHeap(ctx context.Context) {
 	go collapseMappings(ctx, addressRange{address, address + maxHeapBytes})
 	go func() {
 		populatePages(initialHugeHeapBytes, 0)
-		watchLiveHeap(ctx, func(liveBytes uint64) {
-			// The runtime keeps the heap below its limit, so pages beyond that would only be resident.
-			populatePages(min(liveBytes+garbageBytes*5/4, uint64(debug.SetMemoryLimit(-1))/8*7), growthPauseFactor)
-		})
+		watchLiveHeap(ctx, func(liveBytes uint64) { populatePages(liveBytes+garbageBytes*5/4, growthPauseFactor) })
 	}()
 }
 

@@ -38,7 +38,7 @@ func TestHugeHeapDoesNotPostponeCollections(t *testing.T) {
 	}
 	debug.FreeOSMemory()
 	previousGoal := getHeapGoal()
-	startHugeHeap(t.Context())
+	startHugeHeap(t.Context(), func() bool { return true })
 	runtime.GC()
 	if goal := getHeapGoal(); goal > previousGoal+hugeHeapBytes {
 		t.Fatalf("the heap goal is %d bytes, expected about %d", goal, previousGoal)

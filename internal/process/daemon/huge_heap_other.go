@@ -4,4 +4,4 @@ package daemon
 
 import "context"
 
-func startHugeHeap(context.Context) {}
+func startHugeHeap(context.Context, func() bool) {}

@@ -82,7 +82,7 @@ func StartEnforcement(store *storage.Store, cacheScale int) (stop func()) {
 
 func enforceBudget(ctx context.Context, store *storage.Store, cacheScale int) {
 	const minChangeBytes = 16 << 20 // A change of the limit stops the world.
-	budgetBytes, currentLimitBytes := baseBudgetBytes+int64(cacheScale-1)*scaledCacheBytes, int64(0)
+	budgetBytes, currentLimitBytes := getBudgetBytes(cacheScale), int64(0)
 	defer debug.SetMemoryLimit(math.MaxInt64)
 	var usage memoryUsage
 	for ticks := time.Tick(sampleInterval); ; {
@@ -101,6 +101,15 @@ func enforceBudget(ctx context.Context, store *storage.Store, cacheScale int) {
 		case <-ticks:
 		}
 	}
+}
+
+func getBudgetBytes(cacheScale int) int64 {
+	return baseBudgetBytes + int64(cacheScale-1)*scaledCacheBytes
+}
+
+// HasSpareMemory reports whether the process may make further pages resident that it does not need yet.
+func HasSpareMemory(cacheScale int) bool {
+	return IsCollectorTuned() || readAnonymousBytes() < getBudgetBytes(cacheScale)-budgetMarginBytes
 }
 
 // IsCollectorTuned reports whether the operator has set GOGC or GOMEMLIMIT.
