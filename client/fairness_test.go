@@ -27,6 +27,8 @@ type modelRequest struct{ attempt *call }
 
 func (modelRequest) IsAnswered() bool { return false }
 
+func (modelRequest) GetCallerHash() uint64 { return 0 }
+
 type modelEntry struct {
 	requests                 []modelRequest
 	proposeTime, releaseTime time.Duration
@@ -96,7 +98,7 @@ func (m *modelCluster) runStep() {
 		for ; len(p.inFlight) > 0 && p.inFlight[0].releaseTime <= now; p.inFlight = p.inFlight[1:] {
 			p.RecordRelease(now - p.inFlight[0].proposeTime)
 			for _, r := range p.inFlight[0].requests {
-				p.RecordAnswer(0)
+				p.RecordAnswer(r, 0)
 				r.attempt.handleResponse(&wire.Response{Receipt: &wire.Receipt{}})
 			}
 		}
