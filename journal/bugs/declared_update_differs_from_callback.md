@@ -23,7 +23,7 @@ names the rows that a batch prefetches. The build's check remains for clusters u
 | Run both, and fail the result if they differ | It costs more than the callback alone, whose rows are right by definition. |
 
 **Its cost.** One Wasm run for each result on each replica; batches, shared leaves and the prefetch remain. `BenchmarkApply/partitions=8` took 19.1, 23.1, 26.8 µs a claim before, and 29.7, 28.8, 32.4 after, alternating on a busy machine.
-Reads, writes and allocations are equal. The simulator runs no entry of protocol 4, so only the tests in `internal/core` and `TestMixedBuilds` still reach the update.
+Reads, writes and allocations are equal. The runs also use the module's share of 32 million fuel in an entry, as they did below protocol 4; a drain at full size was not repeated. The simulator runs no entry of protocol 4, so only the tests in `internal/core` and `TestMixedBuilds` still reach the update.
 
 On real processes, a callback that deducts 25 cents from one computed amount booked 1,022,117 before the fix, and its own 1,022,092 after it.
 

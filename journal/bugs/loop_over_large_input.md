@@ -6,7 +6,7 @@
 and a count cannot tell those from as many cache misses.
 
 **Fix.** From protocol 5 (`CacheMissLimits`), a run also has a limit on modelled misses, which does not grow with its input. A load sets one byte for its line, and the host counts the marked ranges after each slice of fuel.
-The loop ends after 1.2 s instead of about 13, and the largest `set_fees` has no miss. K29's two attempts priced each miss as fuel. That needed a new sandbox version, and throttled or rejected valid runs.
+The loop ends after 1.2 s in the benchmark. On three real nodes with a request of 500 KB, its rejection took 2.3 s instead of 19.1, in one run each. It has 4 million misses by then, and the largest `set_fees` has no miss. K29's two attempts priced each miss as fuel. That needed a new sandbox version, and throttled or rejected valid runs.
 A separate limit changes no fuel, so deployed modules keep their results. K29's histogram of 1 MiB cannot have more than the 8,192 ranges that count as hits.
 
 | Option, not built | Why not |
