@@ -9,7 +9,8 @@ majority includes that node, and only its old key can certify the new one.
 Commands continue, the node logs an error, and one start with the old key gives every receipt its proof.
 
 **What is left of it:** The third release stores its keys, and this build runs beside no earlier one. On two real nodes, a key that changed in the restart from the third release to this build was certified, and the next receipt had its proof.
-The case remains for a data directory of the first two releases, and for a new `cluster_secret` in the first start after the fourth. Later, [a node refuses that](secret_and_key_rotation_ends_proofs.md).
+The case remains for a data directory of the first two releases. A node [refuses a new key with a new `cluster_secret`](secret_and_key_rotation_ends_proofs.md). In its first start after the third or fourth release it cannot tell
+whether the key is new, and so refuses any new secret before it overwrites their stored keys (`TestFirstStartAfterAnUpgradeRefusesANewSecret` in `internal/process/daemon`).
 
 **Tried:** A node of a group of one or two replicas exits if the membership lists a key that it lacks. On two real nodes with new keys and a new `cluster_secret`, the node then exited with the remedy, and no command succeeded.
 Without the change, commands succeeded and their proofs timed out. The remedy is the same, so the exit only widens the stall, also to the node's other groups, and makes it permanent if the old key is gone. It was discarded.

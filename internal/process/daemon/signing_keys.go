@@ -29,6 +29,9 @@ const (
 var errSecretAndKeyChanged = errors.New("signing_key and cluster_secret have both changed since the last start, so no previous key could certify the new one; " +
 	"start all nodes with the new cluster_secret and their previous signing_key first, and then change the keys")
 
+var errSecretChangedInUpgrade = errors.New("cluster_secret has changed in the first start of this release, which would discard the previous signing keys; " +
+	"start all nodes once with the previous cluster_secret, and then change it")
+
 // loadSigner returns the config's key with the previous ones, and stores it for later starts.
 func (i *instance) loadSigner() (*audit.Signer, error) {
 	stored, err := i.store.GetNodeValue(signingKeysValueName)
@@ -38,6 +41,9 @@ func (i *instance) loadSigner() (*audit.Signer, error) {
 	lastVerifierKey, err := i.store.GetNodeValue(verifierKeyValueName)
 	if err != nil {
 		return nil, fmt.Errorf("read the last verifier key: %w", err)
+	}
+	if err := checkUpgradedKeys(stored, lastVerifierKey, i.config.ClusterSecret); err != nil {
+		return nil, err
 	}
 	signer, updated, err := addSigningKey(stored, i.config.SigningKey, i.config.ClusterSecret)
 	if err != nil {
@@ -49,6 +55,21 @@ func (i *instance) loadSigner() (*audit.Signer, error) {
 	i.store.SetNodeValue(signingKeysValueName, updated, nil)
 	i.store.SetNodeValue(verifierKeyValueName, []byte(signer.GetVerifierKey()), nil)
 	return signer, nil
+}
+
+// checkUpgradedKeys refuses another secret for the keys of a release that stored no verifier key, since signing_key may have changed too.
+func checkUpgradedKeys(stored, lastVerifierKey, clusterSecret []byte) error {
+	if len(stored) == 0 || len(lastVerifierKey) > 0 {
+		return nil
+	}
+	sealer, err := newSigningKeyCipher(clusterSecret)
+	if err != nil {
+		return err
+	}
+	if _, err := sealer.Open(nil, nil, stored, nil); err != nil {
+		return errSecretChangedInUpgrade
+	}
+	return nil
 }
 
 // addSigningKey puts privateKey first in the encrypted list stored. It drops a list of another clusterSecret.

@@ -48,3 +48,12 @@ func TestNodeRefusesANewKeyTogetherWithANewSecret(t *testing.T) {
 		node.stop()
 	}
 }
+
+func TestFirstStartAfterAnUpgradeRefusesANewSecret(t *testing.T) {
+	_, stored, err := addSigningKey(nil, audit.GenerateNodeKey(1), []byte("previous"))
+	require.NoError(t, err)
+	require.ErrorIs(t, checkUpgradedKeys(stored, nil, []byte("changed")), errSecretChangedInUpgrade)
+	require.NoError(t, checkUpgradedKeys(stored, nil, []byte("previous")))
+	require.NoError(t, checkUpgradedKeys(stored, []byte("verifier key"), []byte("changed")))
+	require.NoError(t, checkUpgradedKeys(nil, nil, []byte("changed")))
+}
