@@ -17,4 +17,4 @@ A service may hold four times what it leaves, since one often carries a cluster'
 It also let one service [take all of those](bugs/service_fills_stream_memory.md), so the bound is now twice the share. A share of a smaller limit [for responses](bugs/caller_share_blocks_large_responses.md) had the same fault.
 A test expected a tenant's 77 MiB and saw 87: a stream that holds under 64 KiB may always take one more result.
 
-**What remains.** Tokens with the role `admin` share the reserve, so a load with such a token can still use it up.
+**What remains.** Tokens with the role `admin` share the reserve, so a load with such a token can still use it up. [The partitions' queues](bugs/flood_delays_other_callers.md) got their shares later.

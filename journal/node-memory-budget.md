@@ -43,8 +43,29 @@ The run of 1,024 partitions preceded the bound on writes of segments, which had 
 
 The first guess for the burst, that waiting groups keep their rows, was only half of it. The profile then showed 840 MB behind stale pointers in pooled scratch memory.
 
+## A shortage
+
+Both guesses about the cache were right in a test: `TestShortageEvictsRowsThatWereReadOrWaitBehindACheckpoint` fails without a shortage, in which each group writes its waiting checkpoint and evicts rows that were read.
+The limit on dirty rows and the memtables now shrink too. The sampler had compared the current rows with the live heap of the last collection, and now uses the rows of that moment.
+[Admission by expected output](bugs/large_writes_time_out.md) keeps most of a burst out of the log.
+
+Peak resident memory (`VmHWM`) in MiB, single runs on four shared cores, without a cap. 768 MB of rows were written and read twice. Then came simultaneous bursts of writes and transactions of 3.75 MB,
+retries of 1 MB results, intents for a gateway that is down, and deletions. The rows were zeros, to save disk. The changes were not measured one by one on 64 partitions.
+
+| Cluster | Build | Nodes | `backup restore` | The restored node |
+|---|---|---|---|---|
+| Two of three nodes, 64 partitions | `81e2eb93` | 1,841 and 1,816 | | |
+| | All changes | 1,806 and 1,804 | 1,682 | 464 |
+| One node, 1,024 partitions, three deployments | With the shortage, and 96 MiB of segments | 2,207 | | |
+| | With 64 MiB, and memtables that shrink | 2,347 | | |
+| | With [bounded relocations](bugs/relocations_exhaust_memory.md) | 2,045 | | |
+| | With shared carried entries, up to the end of the deployments | 2,025 | | |
+| The same with one deployment | All changes | 1,856 | 1,008 | 1,520, not ready after 30 s |
+
+So these loads did not repeat the 2.2 GiB on 64 partitions, even before the changes. On 1,024 partitions, the peaks with three deployments came during those, and not in the bursts.
+The last change stops the huge pages from being faulted in again near the budget. I inferred that cause from spikes of 200 MiB that no heap profile showed, and did not repeat the three deployments with it.
+
 ## Still open
 
-- The peak with a full row cache, above.
-- Admission learns what requests write only from [earlier ones](bugs/large_writes_time_out.md), so it admits a simultaneous burst. The node with 256 partitions accepted the whole burst, and was still writing it after 100 s, at 150 MB a second. It refused other commands meanwhile.
-- A checkpoint still reads up to 256 MiB of deleted ranges on the shared commit loop. That costs time and, beyond it, the state hash, but no memory.
+- A leader keeps about 350 bytes for each other partition, which is 350 MB if one node leads 1,024.
+- A deployment to 1,024 partitions on one node took 30 to 130 s, on cores that also built and tested. Whether the smaller budgets slow it was not separated from that.

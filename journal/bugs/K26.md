@@ -52,6 +52,8 @@ It was reverted: it would have removed the test and left the bug, and it refuses
 
 The ranges overlap, so none stayed. [One overloaded partition](../hot-partition.md#beyond-capacity) had no such outcome.
 
+[Commands with large outputs](large_writes_time_out.md) now have a window for the node, since their cost is known in advance. Small commands on starved cores are unchanged.
+
 **No rule removes them all.** A leader must propose some command. Its node may then get no CPU time until the answer is due, and the command may still commit, so a refusal would be false.
 
 **Test.** `TestSuddenOverloadOfManyPartitionsIsRefusedBeforeTheTimeout` is the expected failure.

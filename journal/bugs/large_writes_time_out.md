@@ -19,10 +19,25 @@ A prototype with 8 waiters had 204 unknown outcomes in one more run. At 20 comma
 
 **Cost.** Small commands of a marked partition are refused too, and so is a part of a short burst that the node could have finished in time.
 
-**What remains.**
+**Second fix.** That rule missed two cases: a simultaneous burst is logged before eight entries wait, and a node with fewer than twelve replicas rarely has eight waiters.
+So a node now keeps an estimate of the output of each handler with large runs, and a window for the expected output of its unanswered commands, which follows their latency.
+A command is checked on arrival, and again before its proposal if its handler had no estimate. The first rule stays for small commands behind large entries; its own gain beside the window was not measured.
 
-- A simultaneous burst is logged before its first run shows its size, as in [K26](K26.md). Of 4,096 such commands, 2,548 still timed out, and 4,039 without the fix.
-- A node with fewer than twelve replicas rarely has eight waiters. With 8 partitions, 479 of the 3,500 commands timed out, and 558 had a receipt.
+Single runs on four shared cores:
+
+| Load | Build | Receipts | `overloaded` | `outcome_unknown` |
+|---|---|---|---|---|
+| 3,000 commands in 12 s, one node with 8 partitions | `81e2eb93` | 1,336 | 1,594 | 64 |
+| | With the window | 1,084 | 1,916 | 0 |
+| A burst of 3,360 writes, results, intents and deletions, two of three nodes, 64 partitions | `81e2eb93` | 15 | 2,095 | 1,194 |
+| | With the window | 86 | 3,274 | 0 |
+
+At 20 commands a second, nothing was refused.
+
+**Its cost.** That run had a fifth fewer receipts under lasting overload. An idle node admits only about five simultaneous commands of 3.75 MB at first. The commands for a partition that has just failed can fill the window until their timeout.
+
+**What remains** is [the burst before a handler's first large run](first_large_burst_times_out.md).
 
 **Test.** `TestCommandsAreRefusedWhileMemoryIsOverloaded` fails without the refusal. `TestOnlyLargeRunsAreRecorded` and `TestOnlyGroupsWithLargeRunsAreOverloadedByWaitersForPermits` cover its condition.
+`TestBurstOfLargeWritesIsRefusedBeforeItIsLogged` fails without the window.
 No test repeats the load on real processes.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestFloodNeitherDelaysOtherCallersNorGetsThemRefused(t *testing.T) {
+func TestOtherCallersAreAdmittedAndOvertakeAFlood(t *testing.T) {
 	const floodHash, otherCallerCount = 0, 199
 	p := &testPartition{}
 	s := &sharedProcessor{partitions: []*testPartition{p}}

@@ -39,3 +39,25 @@ func TestFirstBurstOfLargeWritesIsRefused(t *testing.T) {
 		return nil
 	})
 }
+
+func TestFloodDelaysAnotherCallerByAtMostTwoEntries(t *testing.T) {
+	const maxLatency = 2 * (entryCost + MaxEntryItems*requestCost)
+	p := &testPartition{}
+	s := &sharedProcessor{partitions: []*testPartition{p}}
+	other := &testRequest{arrivalTime: time.Second, callerHash: 1}
+	for now := time.Duration(0); now < 2*time.Second; now += tickPeriod {
+		for range 3 * tickPeriod / requestCost {
+			p.Admit(&testRequest{arrivalTime: now}, PriorityNormal, 0, now)
+		}
+		if now == other.arrivalTime {
+			p.Admit(other, PriorityNormal, 0, now)
+		}
+		s.runPartition(p, now)
+	}
+	knownbug.ExpectFailure(t, "flood_delays_other_callers", func() error {
+		if other.latency > maxLatency {
+			return fmt.Errorf("the other caller's request took %v, expected at most %v", other.latency, maxLatency)
+		}
+		return nil
+	})
+}
