@@ -34,7 +34,7 @@ one level of recursion, and the elements of a local slice or map that come from 
 `beside_once` in `TestRunThatChangesPackageStateIsRejected` fails without it, and `TestCoverageExemptsOnlyWhatTheBodyOfAOnceMayWrite` has the aliases that must stay exempt.
 
 **Captured variables and receivers.** They have no type at run time, so the build's overlay now wraps each closure and method value that initialization creates in a call that registers them (`hazard/captures.go`).
-The registry has weak pointers, so a temporary is neither kept nor walked. No node changes. Cases `captured`, `receiver` and `variable_receiver` fail without it.
+The registry has weak pointers, so a temporary is neither kept nor walked. No node changes. Cases `captured` and `receiver` fail without it.
 
 **Why no check at run time removes the rest.** A dependency's cache and its counter both change an integer in the image, and only the counter makes a result wrong. Rejecting both would commit a rejection for every use of a library
 such as protobuf. Excusing the writes inside a `sync.Once` misses a counter that its body allocates. Only a second run on the changed memory tells them apart, for that one input, and doubles the cost of each run that fills a cache.
