@@ -34,6 +34,9 @@ The late timers were measured in the simulated cluster of nine nodes and six par
 
 That handover gains nothing clear on such hosts. It stays for a single throttled leader among sound ones.
 
+On real processes, nine nodes shared four cores of a busy machine, and a leader's node was stopped for a third of the time. At 200 commands a second, its leaders left after 7 s, and the median node's stalls had cost nothing.
+At 400 a second, with a p99 of up to 318 ms before that stall, they stayed for its 30 s. That run recorded no delays, and the earlier build was not compared.
+
 **A wrong guess.** Placement by load first skipped only the nodes whose stalls were usual in the whole cluster. A node that was usual in its region, and not in the cluster, then lost leaders by load, 17 of them to another region.
 
 **Cost.** Among stalling hosts, one that stays slow keeps its leaders for longer; the test allows 90 s. With over a third of a region slow, some leaders stay on slow nodes. The first two minutes of a control leader still had 26 to 85 moves. The 15 machines were not run again.
