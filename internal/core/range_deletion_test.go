@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func TestMarkersOfARunAreDeletedOverSeveralEntries(t *testing.T) {
@@ -68,4 +69,25 @@ func TestLoweredRetentionDeletesDedupRecordsInSteps(t *testing.T) {
 	}
 	require.Zero(t, countRecords())
 	require.False(t, partition.dedup.HasDedupRecords())
+}
+
+func TestStoredListingIsDeletedInSteps(t *testing.T) {
+	const segmentCount, segmentBytes, maxDeletedCount = 32, 256 << 10, 16
+	c := newTestCluster(t, 0)
+	c.coldStartWithoutLoss(false)
+	saveSegment := func(listingID uint64, index uint32) {
+		segment := &wire.ListingSegment{ListingId: listingID, Index: index, FinishedKeys: make([]byte, segmentBytes)}
+		require.Equal(t, wire.Code_CODE_OK, c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_SaveListing{SaveListing: segment}}))
+	}
+	for index := range uint32(segmentCount) {
+		saveSegment(1, index)
+	}
+	saveSegment(2, 0)
+	deletedCount := segmentCount + 1 - len(readPairs(c.partitions[0].store, state.ListingPrefix, state.ListingPrefix+1))
+	knownbug.ExpectFailure(t, "listing_is_deleted_at_once", func() error {
+		if deletedCount > maxDeletedCount {
+			return fmt.Errorf("one entry has deleted %d segments of %d bytes, expected at most %d", deletedCount, segmentBytes, maxDeletedCount)
+		}
+		return nil
+	})
 }

@@ -23,18 +23,18 @@ A prototype with 8 waiters had 204 unknown outcomes in one more run. At 20 comma
 So a node now keeps an estimate of the output of each handler with large runs, and a window for the expected output of its unanswered commands, which follows their latency.
 A command is checked on arrival, and again before its proposal if its handler had no estimate. The first rule stays for small commands behind large entries; its own gain beside the window was not measured.
 
-Single runs on four shared cores:
+On four shared cores, with the first load in three alternating pairs:
 
 | Load | Build | Receipts | `overloaded` | `outcome_unknown` |
 |---|---|---|---|---|
-| 3,000 commands in 12 s, one node with 8 partitions | `81e2eb93` | 1,336 | 1,594 | 64 |
-| | With the window | 1,084 | 1,916 | 0 |
+| 3,000 commands in 12 s, one node with 8 partitions | `81e2eb93` | 1,336; 1,796; 2,216 | 1,594; 1,200; 784 | 64; 4; 0 |
+| | With the window | 1,084; 1,578; 2,116 | 1,916; 1,422; 884 | 0; 0; 0 |
 | A burst of 3,360 writes, results, intents and deletions, two of three nodes, 64 partitions | `81e2eb93` | 15 | 2,095 | 1,194 |
 | | With the window | 86 | 3,274 | 0 |
 
 At 20 commands a second, nothing was refused.
 
-**Its cost.** That run had a fifth fewer receipts under lasting overload. An idle node admits only about five simultaneous commands of 3.75 MB at first. The commands for a partition that has just failed can fill the window until their timeout.
+**Its cost.** Those pairs had 19, 12 and 5% fewer receipts under lasting overload. An idle node admits only about five simultaneous commands of 3.75 MB at first. The commands for a partition that has just failed can fill the window until their timeout.
 
 **What remains** is [the burst before a handler's first large run](first_large_burst_times_out.md).
 
