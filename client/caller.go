@@ -37,13 +37,22 @@ func (c *Client) SetToken(token string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, member := range c.nodes {
-		// A refusal of the previous token must not end the calls that precede the next stream.
-		if failure := member.failure.Load(); failure != nil && failure.Code == CodeUnauthenticated {
-			member.failure.CompareAndSwap(failure, newError(CodeUnavailable, "node %s has not received the new token", member.url))
+		member.mutex.Lock()
+		if failure := member.failure.Load(); failure != nil {
+			member.failure.CompareAndSwap(failure, member.replaceTokenRefusal(failure))
 		}
+		member.mutex.Unlock()
 		member.wakeSender()
 	}
 	return nil
+}
+
+// replaceTokenRefusal takes the failure of a stream that was opened with an earlier token. Its refusal must end no call.
+func (n *node) replaceTokenRefusal(failure *Error) *Error {
+	if failure.Code != CodeUnauthenticated {
+		return failure
+	}
+	return newError(CodeUnavailable, "node %s has not received the new token", n.url)
 }
 
 func (c *Client) authorize(header http.Header) {

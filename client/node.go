@@ -80,7 +80,7 @@ func (n *node) isDown() bool { return n.failure.Load() != nil }
 func (n *node) startStream() {
 	n.startOnce.Do(func() {
 		if n.isStarted.Store(true); !n.client.startGoroutine(n.run) {
-			n.failAttempts(ErrClosed)
+			n.failAttempts(ErrClosed, nil)
 		}
 	})
 }
@@ -112,7 +112,8 @@ func (n *node) wakeSender() {
 // run keeps a stream open until the client is closed.
 func (n *node) run() {
 	for {
-		n.failAttempts(n.runStream())
+		token := n.client.token.Load()
+		n.failAttempts(n.runStream(token), token)
 		if !delay.SleepFor(n.client.lifetime, reconnectDelay) {
 			return
 		}
@@ -120,7 +121,7 @@ func (n *node) run() {
 }
 
 // runStream uses a connection of its own, and returns once its goroutines have ended.
-func (n *node) runStream() error {
+func (n *node) runStream(token *string) error {
 	ctx, abort := context.WithCancelCause(n.client.lifetime)
 	defer abort(nil)
 	n.silentTicks.Store(0)
@@ -128,7 +129,6 @@ func (n *node) runStream() error {
 	n.abort = abort
 	n.mutex.Unlock()
 
-	token := n.client.token.Load()
 	stream, err := n.openStream(ctx)
 	if err != nil {
 		abort(err)
@@ -279,10 +279,13 @@ func (n *node) receiveBatch(stream batchStream) error {
 	return nil
 }
 
-// failAttempts marks the node down and ends every attempt on it.
-func (n *node) failAttempts(cause error) {
+// failAttempts marks the node down and ends every attempt on it. openingToken is the client's token from before the stream was opened.
+func (n *node) failAttempts(cause error, openingToken *string) {
 	failure := convertTransportError(n, cause)
 	n.mutex.Lock()
+	if openingToken != n.client.token.Load() {
+		failure = n.replaceTokenRefusal(failure)
+	}
 	n.failure.Store(failure)
 	queued, sent, abandoned := n.queue, n.sent, n.abandoned
 	n.queue, n.sent, n.abandoned, n.abort = nil, map[uint64]*call{}, map[uint64]abandonedAttempt{}, nil
