@@ -88,6 +88,8 @@ type Call struct {
 	ListQuery string
 	Key       string
 	Body      []byte
+	// ExpectedBodyBytes is the size of the body that the answer to a look-up must repeat.
+	ExpectedBodyBytes int
 	// ReceiveLines, if set, selects a POST of Body to Gateway.BulkURL. If the status is 200, it receives the answer
 	// as it arrives, in whole lines except at the end, before done and never concurrently. It retains no argument.
 	ReceiveLines func(lines []byte)

@@ -83,7 +83,7 @@ func (w *window) startCall(d *delivery) {
 		call.NeedsNewConnection = d.needsNewConnection
 		w.scopes.recordSend(d.sequence)
 	case policy.LookUp:
-		call.IsLookup, call.Timeout = true, time.Duration(gateway.RequestTimeout)
+		call.IsLookup, call.Timeout, call.ExpectedBodyBytes = true, time.Duration(gateway.RequestTimeout), len(d.body)
 		d.lastLookup = lookup{startTime: e.now, scope: call.Scope}
 	case policy.Review:
 		w.limiter.releasePermit(&callReport{})

@@ -257,6 +257,7 @@ type testPartition struct {
 	largeIntentCount  uint64
 	replacedSequence  uint64
 	scannedCount      int
+	encodedLargeCount int
 	isProtocolOne     bool
 	// getEntity, if set, names the entity of each intent.
 	getEntity func(sequence uint64) string
@@ -381,6 +382,7 @@ func (l *testLeader) EncodePayload(intent *wire.Intent) ([]byte, error) {
 	}
 	var padding []byte
 	if intent.Sequence <= l.view.largeIntentCount {
+		l.view.encodedLargeCount++
 		padding = bytes.Repeat([]byte(" "), 200<<10)
 	}
 	return fmt.Appendf(padding, `{"claim_id":"%s","amount_cents":%d}`, intent.Key, intent.Sequence), nil

@@ -7,11 +7,15 @@ package executor
 // neither opens nor closes the breaker.
 //
 // The first look-up after an event precedes all others, and no failures pause it: each event costs one call and one report.
+//
+// A body is in memory only from just before its look-up. Each of the two queues has as many bytes as a window's guarantee, and
+// one more body. They are not taken from the window, where one large body would keep all intents out during an outage of look-ups.
 
 import (
 	"cmp"
 	"maps"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -33,11 +37,19 @@ var stepPollPayment = probe.NewStep("executor.poll_payment")
 type poll struct {
 	// subject has the key and the body that a look-up must find.
 	subject delivery
+	dueKey  string
 	// expiryTime is 0 until the report has been proposed.
 	expiryTime time.Duration
 }
 
 func (p *poll) hasExpired(now time.Duration) bool { return p.expiryTime != 0 && now >= p.expiryTime }
+
+// pollQueue holds polls that have no permit yet.
+type pollQueue struct {
+	polls []*poll
+	// The first loadedCount have their bodies. byteCount also covers those of the queue's look-ups in flight.
+	loadedCount, byteCount int
+}
 
 // paymentPoller serves one outbox. It belongs to the apply loop.
 type paymentPoller struct {
@@ -47,11 +59,10 @@ type paymentPoller struct {
 	// polls is indexed by the results of Outbox.ListDuePayments.
 	polls map[string]*poll
 	// sweptPolls has the announced payments that were found beyond those, from sweepCursor on, while isBehind.
-	sweptPolls  map[string]*poll
-	sweepCursor []byte
-	isBehind    bool
-	// announced and waiting have no permit yet.
-	announced, waiting []*poll
+	sweptPolls         map[string]*poll
+	sweepCursor        []byte
+	isBehind           bool
+	announced, waiting pollQueue
 	// failureCount counts the look-ups without an answer since the last one that had one. No call of waiting starts before resumeTime.
 	failureCount int
 	resumeTime   time.Duration
@@ -77,12 +88,14 @@ func (p *paymentPoller) startLookups(mayCall bool) {
 		p.loadPayments()
 		p.sweepAnnouncedPayments()
 	}
-	readyCount := len(p.announced)
-	if e.now.elapsed >= p.resumeTime {
-		readyCount += len(p.waiting)
+	readyQueues, readyCount := []*pollQueue{&p.announced, &p.waiting}, 0
+	if e.now.elapsed < p.resumeTime {
+		readyQueues = readyQueues[:1]
 	}
-	if mayCall && readyCount > 0 && e.isClockTrusted() {
-		requestedCount = min(readyCount, p.maxInFlightCount-p.inFlightCount)
+	for _, queue := range readyQueues {
+		if readyCount += len(queue.polls); mayCall && len(queue.polls) > 0 && e.isClockTrusted() {
+			requestedCount += p.loadBodies(queue, p.maxInFlightCount-p.inFlightCount-requestedCount)
+		}
 	}
 	if requestedCount == 0 && !p.hasBacklog {
 		return
@@ -93,19 +106,33 @@ func (p *paymentPoller) startLookups(mayCall bool) {
 	}
 	p.consumer.retryCount.Store(backlog)
 	permitCount := p.limiter.acquirePermits(&p.consumer, requestedCount, 0, backlog)
-	for _, queue := range []*[]*poll{&p.announced, &p.waiting} {
-		count := min(permitCount, len(*queue))
-		for _, next := range (*queue)[:count] {
-			p.startLookup(next)
+	for _, queue := range readyQueues {
+		count := min(permitCount, queue.loadedCount)
+		for _, next := range queue.polls[:count] {
+			p.startLookup(queue, next)
 		}
-		*queue, permitCount = (*queue)[count:], permitCount-count
+		queue.polls, queue.loadedCount, permitCount = queue.polls[count:], queue.loadedCount-count, permitCount-count
 	}
+}
+
+// loadBodies returns how many of the first maxCount polls of queue have their bodies.
+func (p *paymentPoller) loadBodies(queue *pollQueue, maxCount int) int {
+	outbox, maxBytes := p.executor.outbox, int(p.executor.dispatcher.memory.getGuaranteedBytes())
+	for ; queue.loadedCount < min(len(queue.polls), maxCount) && queue.byteCount < maxBytes; queue.loadedCount++ {
+		// The report of a payment that has been deleted is ignored. A payload without an encoding equals no body at the gateway.
+		next := queue.polls[queue.loadedCount]
+		if payment := outbox.FindDuePayment(p.limiter.gateway.Name, next.dueKey); payment != nil {
+			next.subject.body, _ = outbox.EncodePayload(payment.Intent)
+			queue.byteCount += len(next.subject.body)
+		}
+	}
+	return min(queue.loadedCount, maxCount)
 }
 
 // loadPayments forgets the polls whose reports have been applied, and adds those that have become due.
 func (p *paymentPoller) loadPayments() {
 	e, gateway := p.executor, p.limiter.gateway
-	if p.isBehind = len(p.waiting) > maxPollCount/2; p.isBehind {
+	if p.isBehind = len(p.waiting.polls) > maxPollCount/2; p.isBehind {
 		return
 	}
 	var dueKeys []string
@@ -119,7 +146,7 @@ func (p *paymentPoller) loadPayments() {
 		if begun := cmp.Or(earlier[dueKey], p.sweptPolls[dueKey]); begun != nil && !begun.hasExpired(e.now.elapsed) {
 			p.polls[dueKey] = begun
 		} else if payment := e.outbox.FindDuePayment(gateway.Name, dueKey); payment != nil {
-			p.polls[dueKey] = p.beginPoll(payment)
+			p.polls[dueKey] = p.beginPoll(dueKey, payment)
 		}
 	}
 }
@@ -128,7 +155,7 @@ func (p *paymentPoller) loadPayments() {
 func (p *paymentPoller) sweepAnnouncedPayments() {
 	e, gateway := p.executor, p.limiter.gateway
 	maps.DeleteFunc(p.sweptPolls, func(_ string, begun *poll) bool { return begun.hasExpired(e.now.elapsed) })
-	if !p.isBehind || len(p.announced) > maxPollCount/2 || len(p.sweptPolls) >= maxSweptPollCount {
+	if !p.isBehind || len(p.announced.polls) > maxPollCount/2 || len(p.sweptPolls) >= maxSweptPollCount {
 		return
 	}
 	var dueKeys []string
@@ -138,7 +165,7 @@ func (p *paymentPoller) sweepAnnouncedPayments() {
 			continue
 		}
 		if payment := e.outbox.FindDuePayment(gateway.Name, dueKey); payment != nil && isNewlyAnnounced(payment) {
-			p.sweptPolls[dueKey] = p.beginPoll(payment)
+			p.sweptPolls[dueKey] = p.beginPoll(dueKey, payment)
 		}
 	}
 }
@@ -149,18 +176,16 @@ func isNewlyAnnounced(payment *wire.TrackedPayment) bool {
 }
 
 // beginPoll reports payment at once unless it needs a call.
-func (p *paymentPoller) beginPoll(payment *wire.TrackedPayment) *poll {
-	begun := &poll{subject: delivery{key: payment.Intent.Key, isTracked: true}}
+func (p *paymentPoller) beginPoll(dueKey string, payment *wire.TrackedPayment) *poll {
+	begun := &poll{subject: delivery{key: strings.Clone(payment.Intent.Key), isTracked: true}, dueKey: dueKey}
 	report := &wire.PaymentReport{IsAnswered: true, StartUnixNanos: p.executor.now.unixNanos}
 	switch {
 	case !payment.NeedsLookup():
 	case p.limiter.gateway.LookupURL != "":
-		// A payload without an encoding equals no body at the gateway.
-		begun.subject.body, _ = p.executor.outbox.EncodePayload(payment.Intent)
 		if isNewlyAnnounced(payment) {
-			p.announced = append(p.announced, begun)
+			p.announced.polls = append(p.announced.polls, begun)
 		} else {
-			p.waiting = append(p.waiting, begun)
+			p.waiting.polls = append(p.waiting.polls, begun)
 		}
 		return begun
 	case payment.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED:
@@ -172,14 +197,14 @@ func (p *paymentPoller) beginPoll(payment *wire.TrackedPayment) *poll {
 	return begun
 }
 
-func (p *paymentPoller) startLookup(begun *poll) {
+func (p *paymentPoller) startLookup(queue *pollQueue, begun *poll) {
 	stepPollPayment.Record()
 	e, gateway, startTime := p.executor, p.limiter.gateway, p.executor.now
 	p.inFlightCount++
 	timeout := time.Duration(gateway.RequestTimeout)
 	call := Call{
 		Gateway: gateway, Scope: e.dispatcher.config.Client.GetScope(gateway), IsLookup: true, Key: begun.subject.key,
-		Timeout: timeout, NotAfterUnixNanos: startTime.unixNanos + int64(timeout),
+		Timeout: timeout, NotAfterUnixNanos: startTime.unixNanos + int64(timeout), ExpectedBodyBytes: len(begun.subject.body),
 	}
 	e.dispatcher.config.Client.StartCall(call, func(reply Reply) {
 		result := classifyReply(&p.limiter.outcome, &reply, &begun.subject, true)
@@ -188,7 +213,10 @@ func (p *paymentPoller) startLookup(begun *poll) {
 			ended.signal, ended.status = result.signal, result.status
 		}
 		p.limiter.releasePermit(&ended)
-		e.loop.Post(func() { p.finishLookup(begun, &result, startTime) })
+		e.loop.Post(func() {
+			queue.byteCount -= len(begun.subject.body)
+			p.finishLookup(begun, &result, startTime)
+		})
 	})
 }
 

@@ -2,6 +2,7 @@ package executor_test
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"testing"
@@ -126,4 +127,25 @@ func TestAcceptanceDoesNotSettleAnUntrackedIntent(t *testing.T) {
 	require.True(t, c.RunUntil(time.Hour, func() bool { return c.countPending() == 0 }))
 	require.Equal(t, needsReview, p.outcomes[0])
 	require.Equal(t, 1, c.countCalls(gatewaystub.OutcomeAccepted))
+}
+
+func TestDuePaymentsHoldFewBodies(t *testing.T) {
+	const paymentCount, bodyBytes = 300, 200 << 10
+	for _, keyPrefix := range []string{"due-", "announced-"} {
+		c := newTestCluster(t, 1, 1, nil)
+		p := c.addPartition(0)
+		p.largeIntentCount, p.state.Payments = math.MaxUint32, &wire.PaymentCounts{TrackedCount: paymentCount}
+		for index := range paymentCount {
+			p.duePayments = append(p.duePayments, fmt.Sprint(keyPrefix, index))
+		}
+		c.interceptCall = func(call executor.Call) *executor.Reply {
+			require.Greater(t, call.ExpectedBodyBytes, bodyBytes)
+			return &executor.Reply{Status: http.StatusNotFound, Body: fmt.Appendf(nil, `{"idempotency_key":%q,"status":"not_found"}`, call.Key)}
+		}
+		p.electLeader(c.nodes[0])
+		require.True(t, c.RunUntil(time.Minute, func() bool {
+			require.Less(t, (p.leader.view.encodedLargeCount-c.callCount)*bodyBytes, 2<<20)
+			return len(p.reports) == paymentCount
+		}))
+	}
 }

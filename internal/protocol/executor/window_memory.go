@@ -19,6 +19,11 @@ const (
 // windowMemory counts the windows of a node's running executors, and their bodies.
 type windowMemory struct{ windowCount, byteCount atomic.Int64 }
 
+// getGuaranteedBytes returns the equal share of each window. It is positive.
+func (m *windowMemory) getGuaranteedBytes() int64 {
+	return max(min(totalGuaranteedBytes/max(m.windowCount.Load(), 1), maxGuaranteedBytes), 1)
+}
+
 // addBodyBytes takes a negative byteCount for a body that leaves memory.
 func (w *window) addBodyBytes(byteCount int) {
 	if w.byteCount += byteCount; !w.executor.stopped {
@@ -29,9 +34,8 @@ func (w *window) addBodyBytes(byteCount int) {
 // getByteLimit returns the size of its bodies at which w loads no further intent. It is positive.
 func (w *window) getByteLimit() int {
 	memory := &w.executor.dispatcher.memory
-	guaranteedBytes := min(totalGuaranteedBytes/max(memory.windowCount.Load(), 1), maxGuaranteedBytes)
 	availableBytes := maxSharedBytes - memory.byteCount.Load() + int64(w.byteCount)
-	return int(min(max(availableBytes, guaranteedBytes, 1), maxWindowBytes))
+	return int(min(max(availableBytes, memory.getGuaranteedBytes()), maxWindowBytes))
 }
 
 // releaseMemory is called once, when the executor stops.

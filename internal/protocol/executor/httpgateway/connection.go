@@ -24,15 +24,19 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
-// maxResponseBytes bounds a response, headers included.
-const maxResponseBytes = 4 << 20
+const (
+	// maxResponseBytes bounds a response, headers included, apart from the bodies that it repeats.
+	maxResponseBytes = 4 << 20
+	// maxBodyGrowthFactor allows for the indentation and the escapes that a gateway adds to a body.
+	maxBodyGrowthFactor = 4
+)
 
-// getResponseLimit gives a page of a listing room for the largest body that a send can have.
+// getResponseLimit gives a response room for the body of its intent, and a page of a listing for the largest that a send can have.
 func getResponseLimit(call *executor.Call) int64 {
 	if call.ListQuery != "" {
 		return maxResponseBytes + schema.MaxJSONOutputBytes
 	}
-	return maxResponseBytes
+	return maxResponseBytes + maxBodyGrowthFactor*int64(max(len(call.Body), call.ExpectedBodyBytes))
 }
 
 var invisiblePattern = regexp.MustCompile(`[^!-~]+`)

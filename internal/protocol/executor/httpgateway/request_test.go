@@ -7,11 +7,13 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
 func TestQueryThatIsNoFormIsSentAsWritten(t *testing.T) {
@@ -54,4 +56,20 @@ func TestReloadCredentialsReadsTheFilesAtOnce(t *testing.T) {
 	require.NoError(t, os.WriteFile(gateway.BearerTokenFile, []byte("new"), 0o600))
 	client.ReloadCredentials(&gateway, func() { scopes <- client.GetScope(&gateway) })
 	require.NotEqual(t, oldScope, <-scopes)
+}
+
+func TestResponseCanRepeatALargeBody(t *testing.T) {
+	body := []byte(`"` + strings.Repeat("a", 5<<20) + `"`)
+	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		_, _ = w.Write(body)
+	})
+	client, send, lookup := newClient(t, url), newSend(url, "key"), newLookup(url, "key")
+	require.Error(t, makeCall(client, lookup).Err)
+	send.Body, lookup.ExpectedBodyBytes = body, len(body)
+	for _, call := range []executor.Call{send, lookup} {
+		reply := makeCall(client, call)
+		require.NoError(t, reply.Err)
+		require.Len(t, reply.Body, len(body))
+	}
 }
