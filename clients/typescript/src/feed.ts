@@ -33,7 +33,7 @@ export interface ChangeRecord {
   log_index: number;
   /** Follows this record. */
   cursor: string;
-  kind: "command" | "decision" | "participant" | "effect_result" | "activation" | "operation" | "epoch";
+  kind: "command" | "decision" | "participant" | "effect_result" | "activation" | "operation" | "epoch" | "expiry";
   time: string;
   command_id?: string;
   is_sent?: true;
