@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func (c expiringCluster) changeExpiringArtifact(change func(*wire.Manifest)) *wire.Artifact {
@@ -199,6 +201,26 @@ func TestUpgradeKeepsTheUncheckedDependentsOfProtocol4(t *testing.T) {
 	require.False(t, c.hasRow("a/2", "checked"))
 	c.requireNoMarks()
 	c.requireReplayMatches()
+}
+
+func TestUpgradeDeletesAnUnchangedDependentOfProtocol4(t *testing.T) {
+	c := expiringCluster{newTestClusterAtVersion(t, version.Fourth, 0, 1)}
+	c.deployArtifact(coretest.NewExpiringArtifact(1))
+	c.putRow("a/1", "claim", oldUnixSeconds, "a/2")
+	c.run("put:a/2:claim:1", "a/2")
+	c.setRetention(rowRetention, 0)
+	c.lockEntity("a/2")
+	c.runPass(0)
+	c.deliverAll()
+	require.False(t, c.hasRow("a/1", "claim"))
+	c.protocolVersion = version.Fifth
+	c.runPass(0)
+	knownbug.ExpectFailure(t, "upgrade_keeps_deferred_dependent", func() error {
+		if c.hasRow("a/2", "claim") {
+			return errors.New("the dependent stays, although its owner is deleted and no command has written it")
+		}
+		return nil
+	})
 }
 
 func scheduleWithoutExpiry(manifest *wire.Manifest) {
