@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
@@ -71,43 +70,37 @@ func (g *pager) recordSuccess() {
 
 // fetchPage makes one call, or waits for its time. After a failure it ends the pass rather than wait for long, so the reason is logged.
 func (r *listingReader) fetchPage(done func(error)) {
-	now := r.Loop.GetElapsed()
-	if delay := r.pager.nextCallTime - now; delay > tickPeriod {
+	if len(r.calls.queue) > 0 && r.pager.repeatedPageTotal == nil && r.calls.queue[0].cursor == r.position.NextCursor {
+		r.takePage(done)
+		return
+	}
+	r.calls = pageCalls{}
+	if delay := r.pager.nextCallTime - r.Loop.GetElapsed(); delay > tickPeriod {
 		done(cmp.Or(r.pager.lastErr, errNothingToDo))
 		return
 	} else if delay > 0 {
 		r.Loop.PostAfter(delay, func() { done(nil) })
 		return
 	}
-	r.pager.nextCallTime = now + max(rateDivisor*time.Second/time.Duration(max(r.gateway.RequestsPerSecond, 1)), r.pager.throttledInterval)
-	requested, timeout, cursor := r.comparison.period, time.Duration(r.gateway.RequestTimeout), r.position.NextCursor
+	cursor := r.position.NextCursor
 	if r.pager.repeatedPageTotal != nil {
 		cursor = r.position.RecentPages[0].Cursor
 	}
-	query := url.Values{"since": {formatTime(requested.sinceUnixNanos)}, "until": {formatTime(requested.untilUnixNanos)}}
-	if cursor != "" {
-		query.Set("cursor", cursor)
-	}
-	call := executor.Call{
-		Gateway: r.gateway, Scope: r.scope, IsLookup: true, ListQuery: query.Encode(),
-		Timeout: timeout, NotAfterUnixNanos: r.Loop.GetUnixNanos() + int64(timeout),
-	}
-	r.Client.StartCall(call, func(reply executor.Reply) { r.Loop.Post(func() { done(r.receivePage(cursor, &reply)) }) })
+	r.startPageCall(cursor)
+	r.takePage(done)
 }
 
-func (r *listingReader) receivePage(cursor string, reply *executor.Reply) error {
-	var page *Statement
-	err := cmp.Or(reply.Err, fmt.Errorf("list_url answered status %d, expected 200", reply.Status))
-	if reply.Status == http.StatusOK {
-		if page, err = parsePage(reply.Body); err == nil {
-			err = page.checkPeriod(r.comparison.period, r.Loop.GetUnixNanos())
-		}
+func (r *listingReader) receivePage(call *pageCall) error {
+	err := call.err
+	if err == nil {
+		err = call.page.checkPeriod(r.comparison.period, r.Loop.GetUnixNanos())
 	}
 	if err == nil {
 		r.pager.recordSuccess()
-		return r.addPage(cursor, page)
+		return r.addPage(call.cursor, call.page)
 	}
-	if !r.pager.recordFailure(reply, err, r.Loop.GetElapsed()) && r.position.PageCount > 0 {
+	r.calls = pageCalls{}
+	if !r.pager.recordFailure(&call.reply, err, r.Loop.GetElapsed()) && r.position.PageCount > 0 {
 		return r.discardListing(err)
 	}
 	return nil

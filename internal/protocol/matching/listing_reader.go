@@ -38,6 +38,7 @@ type listingReader struct {
 	// steps precede the next page. The first one is repeated after an error.
 	steps   []step
 	pager   pager
+	calls   pageCalls
 	storage listingStorage
 }
 
@@ -53,7 +54,7 @@ func (p *pass) createListingReader() *listingReader {
 func (r *listingReader) clearListing() {
 	r.batch, r.kept, r.steps, r.storage = map[string]*candidate{}, map[string]*candidate{}, nil, listingStorage{}
 	r.position, r.pager.repeatedPageTotal = &wire.ListingPosition{SinceUnixNanos: r.comparison.period.sinceUnixNanos}, nil
-	r.batchCount = 0
+	r.batchCount, r.calls = 0, pageCalls{}
 	r.keys.clearListedKeys()
 }
 

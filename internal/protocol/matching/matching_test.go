@@ -100,6 +100,11 @@ func (p *heldPartition) Handle(request *wire.Request, respond func(*wire.Respons
 }
 
 func (p *heldPartition) startMatcher(client executor.Client) {
+	p.startMatcherUntil(client, func() bool { return false })
+}
+
+// startMatcherUntil runs for a minute at most.
+func (p *heldPartition) startMatcherUntil(client executor.Client, isDone func() bool) {
 	New(Config{
 		Cluster: p,
 		Client:  client,
@@ -111,7 +116,7 @@ func (p *heldPartition) startMatcher(client executor.Client) {
 		},
 		ListHoldingPartitions: func() []group.ID { return []group.ID{0} },
 	}).Start()
-	p.runForAMinute()
+	p.RunUntil(time.Minute, isDone)
 }
 
 func (p *heldPartition) runForAMinute() { p.RunUntil(time.Minute, func() bool { return false }) }

@@ -59,6 +59,7 @@ func (r *listingReader) canStoreListing() bool {
 
 // suspend records that this node has ceased to be responsible for the hold.
 func (r *listingReader) suspend() {
+	r.calls = pageCalls{}
 	r.storage.needsLoad = r.storage.needsLoad || r.storage.next != nil && !r.hasLastPage()
 }
 

@@ -2,6 +2,7 @@ package gatewaystub
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -97,26 +98,43 @@ func (b *Bank) ListPayments(query url.Values, now time.Time) (Response, error) {
 	if b.payments.hasWithdrawn {
 		payments = slices.DeleteFunc(slices.Clone(payments), func(listed payment) bool { return listed.isWithdrawn })
 	}
-	page, byteCount := paymentPage{
-		Since:        since,
-		Until:        until,
-		PaymentCount: len(payments),
-		Payments:     []listedPayment{},
-	}, 0
-	for index := int(offset); index < len(payments); index++ {
-		if len(page.Payments) == maxPagePaymentCount || byteCount >= maxPageBytes {
-			page.NextCursor = strconv.Itoa(index)
-			break
-		}
-		body, err := b.log.ReadBody(payments[index].body)
-		if err != nil {
-			return Response{}, err
-		}
-		key := b.payments.keys[payments[index].keyStart:payments[index].keyEnd]
-		page.Payments, byteCount = append(page.Payments, listedPayment{string(key), body}), byteCount+len(body)
+	header := paymentPage{Since: since, Until: until, PaymentCount: len(payments)}
+	payments = payments[min(int(offset), len(payments)):]
+	var locations []Location
+	for byteCount := 0; len(locations) < min(len(payments), maxPagePaymentCount) && byteCount < maxPageBytes; {
+		body := payments[len(locations)].body
+		locations, byteCount = append(locations, body), byteCount+int(body.Length)
 	}
-	body, err := json.Marshal(page)
-	return Response{Status: http.StatusOK, Body: body}, err
+	if len(locations) < len(payments) {
+		header.NextCursor = strconv.Itoa(int(offset) + len(locations))
+	}
+	bodies, err := b.log.ReadBodies(locations)
+	if err != nil {
+		return Response{}, err
+	}
+	return Response{Status: http.StatusOK, Body: b.payments.encodePage(header, payments, bodies)}, nil
+}
+
+// encodePage takes the bodies of the first payments. They are compact JSON already, which json.Marshal would check again.
+func (l *paymentList) encodePage(header paymentPage, payments []payment, bodies [][]byte) []byte {
+	const paymentOverheadBytes = 64
+	byteCount := 0
+	for _, body := range bodies {
+		byteCount += len(body) + paymentOverheadBytes
+	}
+	page := fmt.Appendf(make([]byte, 0, byteCount), `{"since":%q,"until":%q,"payment_count":%d,"payments":[`,
+		header.Since.Format(time.RFC3339Nano), header.Until.Format(time.RFC3339Nano), header.PaymentCount)
+	for index, body := range bodies {
+		if index > 0 {
+			page = append(page, ',')
+		}
+		page = appendJSONString(append(page, `{"idempotency_key":`...), string(l.keys[payments[index].keyStart:payments[index].keyEnd]))
+		page = append(append(append(page, `,"body":`...), body...), '}')
+	}
+	if page = append(page, ']'); header.NextCursor != "" {
+		page = fmt.Appendf(page, `,"next_cursor":%q`, header.NextCursor)
+	}
+	return append(page, '}')
 }
 
 func (s *server) handleListing(writer http.ResponseWriter, request *http.Request) {

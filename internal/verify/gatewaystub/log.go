@@ -49,6 +49,8 @@ type Location struct {
 type Log interface {
 	AppendCall(call *Call) Location
 	ReadBody(location Location) ([]byte, error)
+	// ReadBodies takes ascending locations.
+	ReadBodies(locations []Location) ([][]byte, error)
 }
 
 // MemoryLog is a Log for simulations.
@@ -65,6 +67,14 @@ func (l *MemoryLog) AppendCall(call *Call) Location {
 // ReadBody implements Log.
 func (l *MemoryLog) ReadBody(location Location) ([]byte, error) {
 	return l.Calls[location.Offset].Body, nil
+}
+
+// ReadBodies implements Log.
+func (l *MemoryLog) ReadBodies(locations []Location) (bodies [][]byte, _ error) {
+	for _, location := range locations {
+		bodies = append(bodies, l.Calls[location.Offset].Body)
+	}
+	return bodies, nil
 }
 
 // ReadCallLog streams the call log at source to visit, and stops at visit's first
@@ -174,6 +184,31 @@ func (l *fileLog) ReadBody(location Location) ([]byte, error) {
 	body := make([]byte, location.Length)
 	_, err := l.file.ReadAt(body, location.Offset)
 	return body, err
+}
+
+// ReadBodies reads neighbouring bodies with one system call.
+func (l *fileLog) ReadBodies(locations []Location) ([][]byte, error) {
+	const maxSpanBytes = 256 << 10
+	bodies := make([][]byte, 0, len(locations))
+	for len(locations) > 0 {
+		span, count := locations[0], 1
+		for ; count < len(locations); count++ {
+			next := locations[count]
+			if next.Offset < span.Offset+int64(span.Length) || next.Offset-span.Offset > maxSpanBytes {
+				break
+			}
+			span.Length = int32(next.Offset-span.Offset) + next.Length
+		}
+		content, err := l.ReadBody(span)
+		if err != nil {
+			return nil, err
+		}
+		for _, location := range locations[:count] {
+			bodies = append(bodies, content[location.Offset-span.Offset:][:location.Length])
+		}
+		locations = locations[count:]
+	}
+	return bodies, nil
 }
 
 func (l *fileLog) getSize() int64 {
