@@ -49,6 +49,34 @@ func TestKeptTokensOmitThoseWithdrawnAfterTheBackup(t *testing.T) {
 	}
 }
 
+func TestSecondRestoreRevivesNoTokenThatTheFirstHasOmitted(t *testing.T) {
+	t.Parallel()
+	for name, keepsEarlierTokens := range map[string]bool{"without the flag": false, "from an earlier backup": true} {
+		t.Run(name, func(t *testing.T) {
+			l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+			earlierName := l.createBackup(l.old.GetClusterFilePath())
+			_, _, err := l.old.Client.CreateToken(t.Context(), client.TokenRequest{Name: "omitted", Roles: []string{"read"}})
+			require.NoError(t, err)
+			l.createBackup(l.old.GetClusterFilePath())
+			l.waitUntilArchived()
+			l.old.Nodes[0].Kill()
+
+			var flags []string
+			if keepsEarlierTokens {
+				flags = []string{"--name", earlierName, "--keep-tokens"}
+			}
+			restored := l.restoreToNode(flags...)
+			require.NoError(t, restored.Start())
+			l.registerAndArchive(restored.client, 0)
+			refusal := l.runRestore(1, filepath.Join(t.TempDir(), "second"), "--node-url", "http://"+reserveAddress(t), "--keep-tokens")
+			require.Contains(t, refusal.stderr, "omit --keep-tokens")
+			l.restoreToNode(flags...)
+			l.createBackup(restored.clusterFilePath)
+			l.restoreToNode("--keep-tokens")
+		})
+	}
+}
+
 // The backups share the archive's location, under a key file of their own.
 func TestRestoreAndRekeyTakeTheLocationsOfANodeConfig(t *testing.T) {
 	backupKeyFile := blobtest.NewDirectory(t).KeyFile

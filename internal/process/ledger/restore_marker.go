@@ -98,6 +98,8 @@ type Restore struct {
 	NodeURLs []string `json:"node_urls,omitempty"`
 	// HoldCauses are those of the restored cluster. A later restore inherits them unless its cut has their release.
 	HoldCauses []config.HoldCause `json:"hold_causes,omitempty"`
+	// KeptTokensUnixNanos is the cut time of the backup whose client tokens the restored cluster has, or 0 if it has none.
+	KeptTokensUnixNanos int64 `json:"kept_tokens_unix_nanos,omitempty"`
 	// Time is in the marker's name.
 	Time int64 `json:"-"`
 }
@@ -126,12 +128,30 @@ func (a *Archive) HasServed(ctx context.Context, clusterID string) (bool, error)
 // ReadLastRestore returns the newest marker of clusterID's original whose cluster has served, or a zero
 // Restore. A restore that was abandoned has stopped its predecessor, but has discarded nothing.
 // Older releases recorded no cut, so only their lineages count.
-func (a *Archive) ReadLastRestore(ctx context.Context, clusterID string) (restore Restore, _ error) {
+func (a *Archive) ReadLastRestore(ctx context.Context, clusterID string) (Restore, error) {
 	servedIDs, err := a.listServedClusters(ctx, clusterID)
 	if err != nil || len(servedIDs) == 0 {
-		return restore, err
+		return Restore{}, err
 	}
-	restoredID := servedIDs[len(servedIDs)-1]
+	return a.readRestore(ctx, servedIDs[len(servedIDs)-1])
+}
+
+// FindRestoreWithoutTokens returns the first served restore after that of clusterID whose cluster may lack a token of clusterID's
+// backup with cutUnixNanos, or a zero Restore. Such a token cannot be revoked there, so no access record names it.
+func (a *Archive) FindRestoreWithoutTokens(ctx context.Context, clusterID string, cutUnixNanos int64) (Restore, error) {
+	_, ownTime := config.SplitClusterID(clusterID)
+	servedIDs, err := a.listServedClusters(ctx, clusterID)
+	for _, restoredID := range servedIDs {
+		if _, restoreTime := config.SplitClusterID(restoredID); restoreTime > ownTime {
+			if restore, err := a.readRestore(ctx, restoredID); err != nil || restore.KeptTokensUnixNanos < cutUnixNanos {
+				return restore, err
+			}
+		}
+	}
+	return Restore{}, err
+}
+
+func (a *Archive) readRestore(ctx context.Context, restoredID string) (restore Restore, _ error) {
 	content, err := a.store.Read(ctx, restoreMarkerPrefix+restoredID)
 	if _, restore.Time = config.SplitClusterID(restoredID); err == nil {
 		err = json.Unmarshal(content, &restore)

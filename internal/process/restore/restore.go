@@ -147,8 +147,8 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 		return nil, nil, errLostRevocations
 	}
 	if options.Cut.KeepTokens {
-		if options.Cut.AccessRecords, err = archive.ReadAccessRecords(ctx, original.ID); err != nil {
-			return nil, nil, fmt.Errorf("%w: list the revoked tokens: %w", backup.ErrArchive, err)
+		if options.Cut.AccessRecords, err = readWithdrawnAccess(ctx, archive, options.Cut.Manifest); err != nil {
+			return nil, nil, err
 		}
 	}
 	options.Cluster.KeepsOriginalOIDC = options.KeptIssuer != "" && !options.Cut.AccessRecords.IsIssuerReplaced(original.OIDC)
@@ -168,6 +168,19 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 		return nil, nil, err
 	}
 	return r.created, r.cut.Report, nil
+}
+
+// readWithdrawnAccess fails if a token of manifest can have ended without a record.
+func readWithdrawnAccess(ctx context.Context, archive *ledger.Archive, manifest *backup.Manifest) (ledger.AccessRecords, error) {
+	records, listErr := archive.ReadAccessRecords(ctx, manifest.Cluster.ID)
+	later, err := archive.FindRestoreWithoutTokens(ctx, manifest.Cluster.ID, manifest.CutUnixNanos)
+	if err = cmp.Or(listErr, err); err != nil {
+		return nil, fmt.Errorf("%w: list the revoked tokens: %w", backup.ErrArchive, err)
+	} else if later.Time != 0 {
+		return nil, fmt.Errorf("the restore at %s has not kept the tokens of backup %s, so they are void; omit --keep-tokens",
+			time.UnixMicro(later.Time).UTC().Format(time.RFC3339), manifest.Name)
+	}
+	return records, nil
 }
 
 func openArchiveStore(ctx context.Context, archive config.Archive, original *config.Cluster) (*quorumstore.Store, error) {
@@ -335,7 +348,9 @@ func (r *restoration) installNode(ctx context.Context, configPath string) error 
 		return err
 	}
 	restored := successor.RestoredFile{Restore: r.cut.Restore, PredecessorURLs: r.PredecessorURLs, RestoreFence: r.fence}
-	restored.NodeURLs = listNodeURLs(&node.Cluster)
+	if restored.NodeURLs = listNodeURLs(&node.Cluster); r.Cut.KeepTokens {
+		restored.KeptTokensUnixNanos = r.Cut.Manifest.CutUnixNanos
+	}
 	step := &backuppb.FinishStep{Node: uint32(node.ID), ClusterId: node.Cluster.ID, PlacementDigest: node.Cluster.Placement.ComputeDigest()}
 	if step.RestoredFile, err = json.MarshalIndent(restored, "", "  "); err != nil {
 		return err
