@@ -78,16 +78,17 @@ func (m *Maintainer) changeMembers(ctx context.Context, voters Voters) (hasChang
 	if err := m.content.CheckCurrent(ctx); err != nil {
 		return false, err
 	}
+	seeded := all &^ s.view.getMembers()
 	proposal, err := m.prepareLocations(ctx, s)
 	if err != nil {
 		return false, err
 	}
 	var progress []byte
 	for _, isCommitted := range []bool{false, true} {
-		if progress, err = m.copyMissing(ctx, &Mirror{session: s, participants: all}, nil); err != nil {
+		if progress, err = m.copyMissing(ctx, &Mirror{session: s, participants: all, seeded: seeded}, nil); err != nil {
 			return false, err
 		}
-		proposal.isCommitted = isCommitted
+		proposal.isCommitted, seeded = isCommitted, 0
 		if err := s.publishSet(ctx, proposal); err != nil {
 			return false, err
 		}

@@ -23,6 +23,8 @@ type Mirror struct {
 	participants locationMask
 	// verifiesCopies makes it authenticate every copy, and replace those that are unreadable.
 	verifiesCopies bool
+	// seeded are the participants whose objects another program may have written.
+	seeded locationMask
 	// outdated are the participants that may have objects under a retired key.
 	outdated                   locationMask
 	copiedCount, readByteCount atomic.Uint64
@@ -112,8 +114,14 @@ func (m *Mirror) CopyDirectory(ctx context.Context, directory Directory) (entrie
 			continue
 		}
 		holders := findHolders(listings, name)
+		isDirectory := strings.HasSuffix(name, "/")
+		if !isDirectory && !directory.HasUnreadContent {
+			if holders, err = m.omitUnusableSeeds(ctx, name, holders); err != nil {
+				return nil, err
+			}
+		}
 		entries = append(entries, Entry{name, holders == m.participants})
-		if strings.HasSuffix(name, "/") || holders == m.participants && !m.verifiesCopies {
+		if isDirectory || holders == m.participants && !m.verifiesCopies {
 			continue
 		}
 		if directory.ListReplaced != nil && isReplaced == nil {
@@ -128,6 +136,30 @@ func (m *Mirror) CopyDirectory(ctx context.Context, directory Directory) (entrie
 		}
 	}
 	return entries, nil
+}
+
+// omitUnusableSeeds returns holders without the seeded ones whose copy is truncated or under an unknown key, if a member has one too.
+// It reads no block, because a join that begins again would otherwise read all that it has copied.
+func (m *Mirror) omitUnusableSeeds(ctx context.Context, name string, holders locationMask) (locationMask, error) {
+	if holders&^m.seeded == 0 {
+		return holders, nil
+	}
+	areUnusable, err := callEach(ctx, m.session, holders&m.seeded, func(ctx context.Context, _ int, store *blobstore.Store) (bool, error) {
+		object, err := store.OpenObject(ctx, name)
+		if err == nil {
+			err = object.CheckLength(ctx)
+		}
+		if err != nil && !isAnswer(err) {
+			return false, err
+		}
+		return blobstore.IsUndecryptable(err), nil
+	})
+	for index, isUnusable := range areUnusable {
+		if isUnusable {
+			holders &^= makeMask(index)
+		}
+	}
+	return holders, err
 }
 
 // storedCopy is what one location has of an object. version is set only if err is nil.

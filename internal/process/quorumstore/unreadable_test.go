@@ -44,6 +44,21 @@ func TestNewLocationsDoNotJoinWithoutAReadableCopy(t *testing.T) {
 	})
 }
 
+func TestSeededLocationsJoinWithoutAnUnreadableCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backends, name := createBackends(), objectPrefix+"old"
+		require.NoError(t, openNode(t, "", backends[0]).writeObject("old"))
+		expected := backends[0].CopyObjects()[name]
+		backends[1].ReplaceObjects(map[string][]byte{name: expected[:len(expected)-1]})
+		olderStore := blobstore.NewWithBackend(backends[2], func() ([]blobstore.Key, error) { return []blobstore.Key{{2}}, nil })
+		require.NoError(t, olderStore.Write(t.Context(), name, []byte("old")))
+		voteAndRepair(t, clusterID, backends...).requireAllCurrent()
+		for _, backend := range backends {
+			require.Equal(t, expected, backend.CopyObjects()[name])
+		}
+	})
+}
+
 func TestListingCompletesAWriteWithoutACorruptResponse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backends, node := createArchive(t)
