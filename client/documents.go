@@ -107,13 +107,15 @@ type Status struct {
 // ZoneStatus says what the loss of a zone would do now.
 type ZoneStatus struct {
 	Name string `json:"name"`
-	// SurvivesLoss is true if FailingGroups and UnknownGroups are empty, and Archive is ArchiveSurvives.
+	// SurvivesLoss is true if FailingGroups, UnknownGroups and UntrustedClocks are empty, and Archive is ArchiveSurvives.
 	SurvivesLoss bool `json:"survives_loss"`
 	// FailingGroups have no leader, or would lack a current majority whose nodes reach each other. Each is a partition's number, or "control".
 	FailingGroups []string `json:"failing_groups"`
 	// UnknownGroups have a leader that has not answered.
-	UnknownGroups []string        `json:"unknown_groups,omitempty"`
-	Archive       ArchiveSurvival `json:"archive"`
+	UnknownGroups []string `json:"unknown_groups,omitempty"`
+	// UntrustedClocks are nodes outside the zone whose clocks may then outvote the correct ones.
+	UntrustedClocks []string        `json:"untrusted_clocks,omitempty"`
+	Archive         ArchiveSurvival `json:"archive"`
 }
 
 // ArchiveSurvival says whether the archive would keep a majority of intact locations after the loss of a zone.

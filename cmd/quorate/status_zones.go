@@ -33,6 +33,9 @@ func describeZone(zone client.ZoneStatus) string {
 	if len(zone.UnknownGroups) > 0 {
 		unknowns = append(unknowns, "these groups have not answered: "+strings.Join(zone.UnknownGroups, ","))
 	}
+	if len(zone.UntrustedClocks) > 0 {
+		unknowns = append(unknowns, "the untrusted clocks of these nodes may outvote the others: "+strings.Join(zone.UntrustedClocks, ","))
+	}
 	switch zone.Archive {
 	case client.ArchiveStops:
 		failures = append(failures, "the archive would lack a majority of intact locations")

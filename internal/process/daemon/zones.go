@@ -11,15 +11,17 @@ import (
 )
 
 func (i *instance) assessArchive(zone string) client.ArchiveSurvival {
-	return assessLocations(i.config.Archive.ListLocations(), i.locations.ListStatuses(), zone)
+	hasOwnLease := i.successors.GetLeaseExpiry() > systemUptime.getUptime()
+	return assessLocations(i.config.Archive.ListLocations(), i.locations.ListStatuses(), hasOwnLease, zone)
 }
 
 // assessLocations reports whether a majority of the locations is intact and outside zone.
 // statuses follows the order of locations, and may end with locations that the config lacks.
-func assessLocations(locations []config.BlobStore, statuses []quorumstore.Status, zone string) client.ArchiveSurvival {
+// No node probes a sole location, so hasOwnLease replaces its status.
+func assessLocations(locations []config.BlobStore, statuses []quorumstore.Status, hasOwnLease bool, zone string) client.ArchiveSurvival {
 	remainingCount, zonelessCount := 0, 0
 	for index, location := range locations {
-		if location.Zone != zone && (len(statuses) == 1 || statuses[index].IsIntact()) {
+		if location.Zone != zone && (len(statuses) == 1 && hasOwnLease || len(statuses) > 1 && statuses[index].IsIntact()) {
 			remainingCount++
 			if location.Zone == "" {
 				zonelessCount++
@@ -47,7 +49,8 @@ func (i *instance) collectZones(emit emitter) {
 			status := report.Status
 			return status.Leading && !topology.KeepsMajority(current, topology.EncodeNodeIDs(status.CurrentNodes), len(status.Voters), zone, i.node.IsLinkBroken)
 		})
+		mayLoseClocks := len(topology.ListOpposingClocks(current, i.node.ListNodesWithUntrustedClock(), zone)) > 0
 		emit("zone_loss_survivable", "1 if the archive and the groups that this node leads are known to outlast the loss of the zone now.",
-			convertBool(!losesGroup && i.assessArchive(zone) == client.ArchiveSurvives), "zone", zone)
+			convertBool(!losesGroup && !mayLoseClocks && i.assessArchive(zone) == client.ArchiveSurvives), "zone", zone)
 	}
 }

@@ -35,6 +35,7 @@ func TestArchiveSurvivesAZoneOnlyWithAMajorityOutsideIt(t *testing.T) {
 		for _, zone := range example.zones {
 			locations = append(locations, config.BlobStore{Zone: zone})
 		}
-		require.Equal(t, example.expected, assessLocations(locations, example.statuses, "a"), "%+v", example)
+		require.Equal(t, example.expected, assessLocations(locations, example.statuses, true, "a"), "%+v", example)
 	}
+	require.Equal(t, client.ArchiveStops, assessLocations([]config.BlobStore{{Zone: "b"}}, []quorumstore.Status{current}, false, "a"))
 }

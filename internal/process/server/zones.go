@@ -14,6 +14,7 @@ import (
 type Links interface {
 	IsLinkBroken(first, second group.NodeID) bool
 	GetFarthestRoundTrip() time.Duration
+	ListNodesWithUntrustedClock() []group.NodeID
 }
 
 type localLinks struct{}
@@ -21,6 +22,8 @@ type localLinks struct{}
 func (localLinks) IsLinkBroken(_, _ group.NodeID) bool { return false }
 
 func (localLinks) GetFarthestRoundTrip() time.Duration { return 0 }
+
+func (localLinks) ListNodesWithUntrustedClock() []group.NodeID { return nil }
 
 // addPlacement completes status from the leaders' reports: those of the partitions, then that of the control group. Each may be nil.
 func (s *Server) addPlacement(status *client.Status, reports []*wire.PartitionStatus, isLocal bool) {
@@ -59,10 +62,13 @@ func (s *Server) assessZone(status *client.Status, current *wire.Topology, repor
 			assessed.FailingGroups = append(assessed.FailingGroups, formatGroupIndex(current, index))
 		}
 	}
+	for _, id := range topology.ListOpposingClocks(current, s.links.ListNodesWithUntrustedClock(), zone) {
+		assessed.UntrustedClocks = append(assessed.UntrustedClocks, id.String())
+	}
 	if s.assessArchive != nil {
 		assessed.Archive = s.assessArchive(zone)
 	}
-	assessed.SurvivesLoss = len(assessed.FailingGroups)+len(assessed.UnknownGroups) == 0 && assessed.Archive == client.ArchiveSurvives
+	assessed.SurvivesLoss = len(assessed.FailingGroups)+len(assessed.UnknownGroups)+len(assessed.UntrustedClocks) == 0 && assessed.Archive == client.ArchiveSurvives
 	return assessed
 }
 

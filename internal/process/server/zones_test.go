@@ -12,7 +12,12 @@ import (
 )
 
 // distantLinks has no working link to or from brokenNode, except with node 5.
-type distantLinks struct{ brokenNode group.NodeID }
+type distantLinks struct {
+	brokenNode     group.NodeID
+	untrustedNodes []group.NodeID
+}
+
+func (l distantLinks) ListNodesWithUntrustedClock() []group.NodeID { return l.untrustedNodes }
 
 func (l distantLinks) IsLinkBroken(first, second group.NodeID) bool {
 	return (first == l.brokenNode || second == l.brokenNode) && first != 5 && second != 5
@@ -34,6 +39,11 @@ func TestZoneIsSurvivableOnlyWithEvidence(t *testing.T) {
 
 	silent := s.assessZone(status, current, []*wire.PartitionStatus{nil}, "c")
 	require.Equal(t, client.ZoneStatus{Name: "c", FailingGroups: []string{}, UnknownGroups: []string{"control"}, Archive: archive}, silent)
+
+	s.links = distantLinks{untrustedNodes: []group.NodeID{4, 5}}
+	outvoted := s.assessZone(status, current, reports, "a")
+	require.Equal(t, client.ZoneStatus{Name: "a", FailingGroups: []string{}, UntrustedClocks: []string{"n4", "n5"}, Archive: archive}, outvoted)
+	require.True(t, s.assessZone(status, current, reports, "c").SurvivesLoss)
 
 	s.links = distantLinks{brokenNode: 3}
 	require.Equal(t, []string{"control"}, s.assessZone(status, current, reports, "c").FailingGroups)

@@ -28,8 +28,8 @@ const (
 	// A read of both clocks that was interrupted for longer than maxReadDuration is repeated.
 	maxReadDuration = 5 * time.Millisecond
 	maxReadAttempts = 8
-	// maxRequiredPeerCount caps the peers that a verdict needs, so that a large cluster needs no majority.
-	maxRequiredPeerCount = 2
+	// MaxRequiredPeerCount caps the peers that a verdict needs, so that a large cluster needs no majority.
+	MaxRequiredPeerCount = 2
 )
 
 var (
@@ -209,9 +209,9 @@ func (g *Guard) comparePeers(offset int64, now time.Duration) (isSupported, isOp
 	}
 	peerCount := g.config.PeerCount
 	if disagreeingCount > agreeingCount {
-		return false, disagreeingCount >= min(peerCount, maxRequiredPeerCount)
+		return false, disagreeingCount >= min(peerCount, MaxRequiredPeerCount)
 	}
-	requiredCount := min((peerCount+1)/2, maxRequiredPeerCount)
+	requiredCount := min((peerCount+1)/2, MaxRequiredPeerCount)
 	hasBaseline := g.baseline.Load() != 0 && !g.isStepped(offset)
 	hasWaited := now-g.startedAt >= g.config.SampleLifetime
 	// The previous process trusted this clock, and would have continued to among the same peers.

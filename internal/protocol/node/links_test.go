@@ -36,3 +36,16 @@ func TestEveryNodeLearnsOfABrokenLinkButNotOfARestart(t *testing.T) {
 	c.scheduler.RunFor(5 * time.Second)
 	require.Zero(t, countObservers(3, 2))
 }
+
+func TestEveryNodeKnowsWhichClocksAreUntrusted(t *testing.T) {
+	c := startCluster(t, 1)
+	for _, expected := range [][]group.NodeID{{2, 4}, nil} {
+		for _, id := range []group.NodeID{2, 4} {
+			c.machines[id].process.WallOffset = time.Duration(len(expected)) * time.Second
+		}
+		c.scheduler.RunFor(5 * time.Second)
+		for _, m := range c.machines[1:] {
+			require.Equal(t, expected, m.ListNodesWithUntrustedClock())
+		}
+	}
+}

@@ -150,6 +150,7 @@ func (g *Gossiper) Start() {
 		g.sendHeartbeats(min(len(g.peers), gossipFanOut))
 		g.updateLiveness()
 		g.updateLinks()
+		g.publishUntrustedNodes()
 		g.RoundTrips.Publish(func(id group.NodeID) bool { return g.findPeer(id) != nil }, max(getGossipCycle(len(g.peers)), 2*Interval)+Interval/4)
 		g.OnTick()
 	})

@@ -24,6 +24,8 @@ type linkTracker struct {
 	// brokenTimes has the last time at which each link was seen to be broken.
 	brokenTimes map[link]time.Duration
 	published   atomic.Pointer[map[link]time.Duration]
+	// untrustedNodes is published likewise.
+	untrustedNodes atomic.Pointer[[]group.NodeID]
 }
 
 func (t *linkTracker) recordBrokenLink(broken link, at time.Duration) {
@@ -71,6 +73,21 @@ func (g *Gossiper) updateLinks() {
 	}
 }
 
+func (g *Gossiper) publishUntrustedNodes() {
+	var untrusted []group.NodeID
+	if !g.Guard.IsTrusted() {
+		untrusted = append(untrusted, g.NodeID)
+	}
+	for _, peer := range g.peers {
+		if peer.heartbeat != nil && !peer.heartbeat.ClockTrusted {
+			untrusted = append(untrusted, peer.id)
+		}
+	}
+	if slices.Sort(untrusted); !slices.Equal(untrusted, g.GetLinks().ListNodesWithUntrustedClock()) {
+		g.links.untrustedNodes.Store(new(untrusted))
+	}
+}
+
 // Links is what a Gossiper knows of the network between nodes. It is safe for concurrent use.
 type Links struct{ gossiper *Gossiper }
 
@@ -83,6 +100,14 @@ func (l Links) GetFarthestRoundTrip() (farthest time.Duration) {
 		farthest = max(farthest, roundTrip)
 	}
 	return farthest
+}
+
+// ListNodesWithUntrustedClock covers this node and the neighbors that it hears. The caller must not modify the result.
+func (l Links) ListNodesWithUntrustedClock() []group.NodeID {
+	if published := l.gossiper.links.untrustedNodes.Load(); published != nil {
+		return *published
+	}
+	return nil
 }
 
 // IsLinkBroken reports whether one of two neighbors has lately not heard the other, while both were up.
