@@ -24,6 +24,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
 	"github.com/nivara-health/quorate/internal/process/successor"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -328,6 +329,33 @@ func TestRestoreAfterAHaltKeepsTheArchivedHistory(t *testing.T) {
 	receipts = []client.Receipt{l.registerAndArchive(restored.client, 1), l.registerAndArchive(restored.client, 2)}
 	runCommand(t, 0, "audit", "replay", "--cluster", restored.clusterFilePath)
 	l.requireKept(l.restoreToNode("--name", firstBackup).report, receipts...)
+}
+
+func TestPruneAfterAnAcceptedLossKeepsARestorableBackup(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.enrollEntities()
+	keptName := l.createBackup(l.old.GetClusterFilePath())
+	node, copyPath := l.old.Nodes[0], filepath.Join(t.TempDir(), "copy")
+	node.Kill()
+	require.NoError(t, errors.Join(node.CopyData(copyPath), node.Start(), l.old.WaitUntilServing(t.Context())))
+	l.submitClaim("discarded")
+	l.createBackup(l.old.GetClusterFilePath())
+	l.waitUntilArchived()
+
+	node.Kill()
+	require.NoError(t, errors.Join(node.RollBackData(copyPath), node.Start()))
+	l.waitForStatus(l.old.Client, 0, isBehindArchive)
+	runCommand(t, 0, "cluster", "recover", "0", "--node", node.Name, "--accept-data-loss", "--cluster", l.old.GetClusterFilePath())
+	l.registerAndArchive(l.old.Client, 0)
+	directory := filepath.Join(t.TempDir(), "restored")
+	require.Contains(t, l.runRestore(1, directory, "--dry-run").stderr, backup.ErrDiscardedBackup.Error())
+	l.runRestore(0, directory, "--dry-run", "--name", keptName)
+	knownbug.ExpectFailure(t, "prune_trusts_discarded_backup", func() error {
+		if strings.Contains(l.runBackupCommand(0, "prune", "--keep", "1ns").stdout, keptName) {
+			return fmt.Errorf("prune has deleted %s, expected it to keep the only backup that restores", keptName)
+		}
+		return nil
+	})
 }
 
 func TestSecondRestoreKeepsTheCutOfAnUnarchivedFirst(t *testing.T) {

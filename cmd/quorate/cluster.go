@@ -192,6 +192,7 @@ func (c *clusterRecoverCommand) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Printf("%s has begun to recover group %s. Follow it with 'quorate status'.\n", c.Node, c.Group)
+		fmt.Println("Then create a backup: one that has a discarded command no longer restores.")
 		return nil
 	})
 }
