@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
@@ -60,7 +61,7 @@ func (r *restoreRun) restartOriginal(ctx context.Context) error {
 		return err
 	}
 	defer oldClient.Close()
-	if err := waitUntilServing(ctx, oldClient); err != nil {
+	if err := retryUntilRecovered(ctx, func() error { return checkAwaitsArchive(ctx, oldClient) }); err != nil {
 		return fmt.Errorf("start the original without its archive: %w", err)
 	}
 	err = os.Symlink(r.archive.URL, mountPath)
@@ -68,6 +69,21 @@ func (r *restoreRun) restartOriginal(ctx context.Context) error {
 		err = waitUntilSuperseded(ctx, nodes[index].Process)
 	}
 	return err
+}
+
+// checkAwaitsArchive requires that every partition has a leader, and so has had its cold start, and that none serves.
+func checkAwaitsArchive(ctx context.Context, target *client.Client) error {
+	status, err := target.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, partition := range status.Partitions {
+		if partition.AppliedIndex == 0 || partition.Serving {
+			return fmt.Errorf("partition %d has applied index %d and serving %t, expected a leader that waits for the archive",
+				partition.ID, partition.AppliedIndex, partition.Serving)
+		}
+	}
+	return nil
 }
 
 // archiveAndLoseCluster kills every node under load, once the archive has what was acknowledged before archivedTime.
