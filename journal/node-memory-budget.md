@@ -55,17 +55,22 @@ retries of 1 MB results, intents for a gateway that is down, and deletions. The 
 | Cluster | Build | Nodes | `backup restore` | The restored node |
 |---|---|---|---|---|
 | Two of three nodes, 64 partitions | `81e2eb93` | 1,841 and 1,816 | | |
-| | All changes | 1,806 and 1,804 | 1,682 | 464 |
+| | Up to the huge pages | 1,806 and 1,804 | 1,682 | 464 |
 | One node, 1,024 partitions, three deployments | With the shortage, and 96 MiB of segments | 2,207 | | |
 | | With 64 MiB, and memtables that shrink | 2,347 | | |
 | | With [bounded relocations](bugs/relocations_exhaust_memory.md) | 2,045 | | |
 | | With shared carried entries, up to the end of the deployments | 2,025 | | |
-| The same with one deployment | All changes | 1,856 | 1,008 | 1,520, not ready after 30 s |
+| The same with one deployment, on cores that also built | With the huge pages | 1,856 | 1,008 | 1,520, not ready after 30 s |
+| The deployment alone, on free cores | `81e2eb93` | 2,583, in 32 s | | |
+| | With the huge pages | 2,271, in 27 s | | |
+| | With paced copies | 1,792, in 35 s | | |
+| | With one relocation at a time | 1,698, in 46 s; 1,867 after two bursts | | |
 
 So these loads did not repeat the 2.2 GiB on 64 partitions, even before the changes. On 1,024 partitions, the peaks with three deployments came during those, and not in the bursts.
-The last change stops the huge pages from being faulted in again near the budget. I inferred that cause from spikes of 200 MiB that no heap profile showed, and did not repeat the three deployments with it.
+One change stops the huge pages from being faulted in again near the budget. I inferred that cause from spikes of 200 MiB that no heap profile showed, and did not repeat the three deployments with it.
 
 ## Still open
 
 - A leader keeps about 350 bytes for each other partition, which is 350 MB if one node leads 1,024.
-- A deployment to 1,024 partitions on one node took 30 to 130 s, on cores that also built and tested. Whether the smaller budgets slow it was not separated from that.
+- A deployment is committed faster than it is written and archived, and busy cores had hidden that. So its copies beyond 128 MiB follow at 32 MiB a second at most, on any number of nodes. A slower disk or archive was not tried.
+- No Go test covers that pace, the single relocation, or the huge pages. Only the runs above do.

@@ -15,6 +15,9 @@ import (
 const (
 	// maxTransferCount bounds the copies of an artifact in flight, since each delays the other groups of its nodes.
 	maxTransferCount = 2
+	// A node keeps each copy in memory, several times, until its checkpoint and its archive have it, which is long after the commit.
+	// So the copies beyond maxUnpacedBytes follow at transferBytesPerSecond at most.
+	maxUnpacedBytes, transferBytesPerSecond = 128 << 20, 32 << 20
 	// maxPartitionConcurrency bounds the partitions that are being staged or activated.
 	maxPartitionConcurrency = 128
 	minRetryDelay           = 50 * time.Millisecond
@@ -51,8 +54,8 @@ type rollout struct {
 	nextPartition int
 	inFlightCount int
 	// transferQueue lists the partitions that wait for one of the maxTransferCount transfers.
-	transferQueue []int
-	transferCount int
+	transferQueue                   []int
+	transferCount, transferredBytes int
 	// refusals holds, by partition, why its last step failed.
 	refusals map[uint32]string
 	// positions covers the activations so far.
@@ -121,6 +124,19 @@ func (r *rollout) startTransfers() {
 	}
 }
 
+// endTransfer paces the transfers after the first maxUnpacedBytes.
+func (r *rollout) endTransfer() {
+	freeSlot := func() {
+		r.transferCount--
+		r.startTransfers()
+	}
+	if r.transferredBytes += len(r.artifact); r.transferredBytes <= maxUnpacedBytes {
+		freeSlot()
+		return
+	}
+	r.control.config.Loop.PostAfter(time.Second*time.Duration(maxTransferCount*len(r.artifact))/transferBytesPerSecond, freeSlot)
+}
+
 // send repeats a step on one partition until it succeeds or the rollout is cancelled.
 func (r *rollout) send(partition int, step rolloutStep, retryCount int) {
 	if r.isCancelled {
@@ -163,8 +179,7 @@ func (r *rollout) handleResponse(partition int, step rolloutStep, retryCount int
 		delay := min(minRetryDelay*time.Duration(retryCount+1), maxRetryDelay)
 		config.Loop.PostAfter(delay, func() { r.send(partition, step, retryCount+1) })
 	case step == stepTransfer:
-		r.transferCount--
-		r.startTransfers()
+		r.endTransfer()
 		r.send(partition, stepCompile, 0)
 	case step == stepCompile && r.isActivating:
 		r.send(partition, stepActivate, retryCount)

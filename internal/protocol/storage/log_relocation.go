@@ -26,6 +26,11 @@ var (
 // waits until the excess is twice the copy, so that copying stays proportional to the space that it frees.
 func (l *Log) relocateEntries(excessBytes uint64) (isRelocated bool) {
 	remainingBytes, stepBytes := 0, uint64(l.store.limits.RelocationStepBytes)
+	// Groups whose reads wait for the disk would otherwise all pass the next check.
+	if l.store.isRelocating.Swap(true) {
+		return false
+	}
+	defer l.store.isRelocating.Store(false)
 	if l.store.wal.CountUnsyncedBytes() >= maxUnsyncedSteps*stepBytes {
 		return false
 	}

@@ -91,6 +91,8 @@ type Store struct {
 	filterBytes, dirtyBytes, frozenBytes atomic.Int64
 	// dirtyReductionBytes is what LimitRowCache takes from Limits.NodeDirtyBytes.
 	dirtyReductionBytes atomic.Int64
+	// isRelocating is true while a group takes a step of relocateEntries.
+	isRelocating atomic.Bool
 	// rewoundCount counts the open Snapshots that read a confirmed checkpoint.
 	groupCount, rewoundCount           atomic.Int64
 	engineReadCount, hashMismatchCount atomic.Uint64
