@@ -78,9 +78,9 @@ func checkAwaitsArchive(ctx context.Context, target *client.Client) error {
 		return err
 	}
 	for _, partition := range status.Partitions {
-		if partition.AppliedIndex == 0 || partition.Serving {
-			return fmt.Errorf("partition %d has applied index %d and serving %t, expected a leader that waits for the archive",
-				partition.ID, partition.AppliedIndex, partition.Serving)
+		if partition.Leader == "" || partition.Error != "" || partition.Serving {
+			return fmt.Errorf("partition %d has leader %q and serving %t, expected a leader that waits for the archive",
+				partition.ID, partition.Leader, partition.Serving)
 		}
 	}
 	return nil
