@@ -445,7 +445,7 @@ func (x *IndexEntry) GetRow() []byte {
 // IndexInputs is what a node has collected for the next run of a query that scans indexes.
 type IndexInputs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The time and the seed of the first run. Later runs repeat them, so that they make the same scans.
+	// The time and the seed of the first run. Later runs repeat them, so that they make the same scans. A strong query that fetches rows takes its cut's time.
 	UnixNanos int64  `protobuf:"varint,1,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	Seed      []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
 	// The first scans of a run in order, and the page of each.

@@ -179,9 +179,12 @@ func (q *query) handleRun(response *wire.Response) {
 	case q.cut != nil && q.cut.positions != nil && mayBeFromEarlierRelease(response):
 		// The first run has accepted the query, so a leader or a version has changed since. A retry judges it again.
 		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "partition %d changed its leader or a module during the query", q.getRunPartition())
-	case missing == nil:
+	case missing == nil && (q.cut == nil || response.Code != wire.Code_CODE_OK):
 		q.sendResponse(response)
 	case !q.adoptSession(response):
+	case missing == nil:
+		response.SessionToken = q.session.Encode()
+		q.sendResponse(response)
 	case q.cut == nil:
 		q.inputs.UnixNanos, q.inputs.Seed, q.indexName = missing.UnixNanos, missing.Seed, missing.Scan.GetName()
 		q.beginCut(func() { q.beginScan(missing) })
@@ -275,12 +278,13 @@ func (q *query) repeatQuery() {
 		SessionConsistency: true, IndexInputs: inputs,
 		Module: first.Module, Handler: first.Handler, Payload: first.Payload, Home: first.Home, FieldPresence: first.FieldPresence,
 	}
-	if q.cut.positions != nil {
-		inputs.CutRead = &wire.CutRead{Run: &wire.CutRun{
-			Module: first.Module, Handler: first.Handler, Payload: first.Payload, Home: first.Home, FieldPresence: first.FieldPresence,
-			Reads: q.cut.reads, ExpiryFloors: q.cut.expiryFloors, Location: q.cut.location,
-		}}
-		operation = q.cut.makeQuery(partition, inputs)
+	if q.cut.positions == nil {
+		q.sendQuery(partition, operation, q.session.Encode(), q.handleRun)
+		return
 	}
-	q.sendQuery(partition, operation, q.session.Encode(), q.handleRun)
+	inputs.CutRead = &wire.CutRead{Run: &wire.CutRun{
+		Module: first.Module, Handler: first.Handler, Payload: first.Payload, Home: first.Home, FieldPresence: first.FieldPresence,
+		Reads: q.cut.reads, ExpiryFloors: q.cut.expiryFloors, Location: q.cut.location,
+	}}
+	q.sendQuery(partition, q.cut.makeQuery(partition, inputs), q.cut.token, q.handleRun)
 }

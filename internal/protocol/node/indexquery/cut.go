@@ -30,7 +30,10 @@ type cut struct {
 	// These are set once positions is complete.
 	treeSizes        []uint64
 	referenceVersion uint64
-	// token covers the cut. A later one would make a request wait for more.
+	// unixNanos is, for a strong query, at least the time of every earlier strong read.
+	unixNanos int64
+	// token covers the cut and unixNanos. A later one would make a request wait for more: each
+	// answer has the time of its leader's clock, so a slower leader would wait for the skew in every round.
 	token     []byte
 	cursorKey []byte
 
@@ -89,7 +92,7 @@ func (q *query) requestPosition(partition uint32, read *wire.CutRead, next func(
 
 // extendCut follows the first answer of every partition.
 func (q *query) extendCut(next func()) {
-	q.cut.token = q.session.Encode()
+	q.cut.token, q.cut.unixNanos = q.session.Encode(), q.session.GetUnixNanos()
 	for partition, answered := range q.cut.positions {
 		for _, known := range q.session.GetPositions(group.ID(partition)) {
 			if _, logIndex := session.UnpackIndex(known.Index); known.Epoch > answered.Epoch {
@@ -127,6 +130,11 @@ func (c *cut) adoptFloors(floors []*wire.ModuleFloor) {
 
 // fetchRows repeats the query once each partition has answered its share of reads.
 func (q *query) fetchRows(reads []*wire.RowRead) {
+	// The first run's time follows only the strong reads of the partitions that it has used.
+	// A later time can change a scan, which is then read again, so a query that needs no other partition keeps its own.
+	if !q.request.GetQuery().SessionConsistency {
+		q.inputs.UnixNanos = max(q.inputs.UnixNanos, q.cut.unixNanos)
+	}
 	var partitions []uint32
 	readsByPartition := map[uint32][]*wire.RowRead{}
 	for _, read := range reads {

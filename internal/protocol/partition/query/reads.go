@@ -18,40 +18,51 @@ const (
 	queryReadRetention  = time.Minute
 )
 
-type cachedQueryReads struct {
+type cachedQueryReads[R any] struct {
 	queryHash  [sha256.Size]byte
-	reads      []*corepb.Read
+	reads      []R
 	expiryTime time.Duration
 }
 
-// queryReadCache holds what the attempts of abandoned queries have discovered, in order of expiry.
-type queryReadCache []cachedQueryReads
+// readCache holds what slow queries have discovered, without rows, in order of expiry.
+type readCache[R interface{ CloneVT() R }] []cachedQueryReads[R]
+
+// queryReadCache is that of the attempts of abandoned queries.
+type queryReadCache struct{ readCache[*corepb.Read] }
 
 func hashQuery(module, handler string, payload []byte) [sha256.Size]byte {
 	return sha256.Sum256(wire.Marshal(&wire.Query{Module: module, Handler: handler, Payload: payload}))
 }
 
-// RecordAttempt takes an attempt that has ended without a waiting request.
-func (c *queryReadCache) RecordAttempt(attempt *corepb.Attempt, now time.Duration) {
-	query := attempt.Command
-	added := cachedQueryReads{queryHash: hashQuery(query.Module, query.Handler, query.Payload), expiryTime: now + queryReadRetention}
-	*c = slices.DeleteFunc(*c, func(cached cachedQueryReads) bool { return cached.queryHash == added.queryHash })
-	for _, read := range attempt.Discovered[max(len(attempt.Discovered)-maxCachedReadCount, 0):] {
+func (c *readCache[R]) recordReads(module, handler string, payload []byte, reads []R, now time.Duration) {
+	added := cachedQueryReads[R]{queryHash: hashQuery(module, handler, payload), expiryTime: now + queryReadRetention}
+	*c = slices.DeleteFunc(*c, func(cached cachedQueryReads[R]) bool { return cached.queryHash == added.queryHash })
+	for _, read := range reads[max(len(reads)-maxCachedReadCount, 0):] {
 		added.reads = append(added.reads, read.CloneVT())
 	}
 	*c = append((*c)[max(len(*c)+1-maxCachedQueryCount, 0):], added)
 }
 
-// FindReads returns Item.discovered for query.
-func (c *queryReadCache) FindReads(query *wire.Query, now time.Duration) []*corepb.Read {
-	if *c = slices.DeleteFunc(*c, func(cached cachedQueryReads) bool { return cached.expiryTime <= now }); len(*c) == 0 {
+func (c *readCache[R]) findReads(module, handler string, payload []byte, now time.Duration) []R {
+	if *c = slices.DeleteFunc(*c, func(cached cachedQueryReads[R]) bool { return cached.expiryTime <= now }); len(*c) == 0 {
 		return nil
 	}
-	queryHash := hashQuery(query.Module, query.Handler, query.Payload)
+	queryHash := hashQuery(module, handler, payload)
 	for _, cached := range *c {
 		if cached.queryHash == queryHash {
 			return cached.reads
 		}
 	}
 	return nil
+}
+
+// RecordAttempt takes an attempt that has ended without a waiting request.
+func (c *queryReadCache) RecordAttempt(attempt *corepb.Attempt, now time.Duration) {
+	query := attempt.Command
+	c.recordReads(query.Module, query.Handler, query.Payload, attempt.Discovered, now)
+}
+
+// FindReads returns Item.discovered for query.
+func (c *queryReadCache) FindReads(query *wire.Query, now time.Duration) []*corepb.Read {
+	return c.findReads(query.Module, query.Handler, query.Payload, now)
 }

@@ -60,6 +60,7 @@ type Runner struct {
 	// sessionWaiters wait for this replica to reach their session's position.
 	sessionWaiters []*request.Request
 	scanWaits      []scanWait
+	cutReads       readCache[*wire.RowRead]
 }
 
 // DropSessionWaiters follows the loss of the machine, which has answered them.
@@ -163,6 +164,7 @@ func (q *Runner) runQuery(r *request.Request) *wire.Response {
 	case result.Conflict:
 		q.RetryAfterConflict(r, result.LockedEntity)
 	case result.MissingIndexScan != nil:
+		q.addDiscoveredReads(r.GetQuery().IndexInputs, result.MissingIndexScan, unixNanos)
 		q.answerMissingScan(r, result.MissingIndexScan)
 	default:
 		summary := q.GetMachine().Summarize()
