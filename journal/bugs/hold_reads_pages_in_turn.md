@@ -14,6 +14,9 @@ The stub now reads neighbouring bodies together. **Part of the gain is thus the 
 | Four cores that five nodes and the load saturate | 17 ms | 12.6 ms |
 | The same cores without load | Not measured | 2.9 ms, of which the call takes 2.2 |
 
+**At full size.** One more run on 32 cores, at `dbca059e`, held for 29.8 s, with at most 1,408 MiB a node, and its backlog of 822,646 payouts then drained in 69 s. **That does not show the target met.** The machine's processors waited
+2,116 s for their host, against 10 s in the first run, and the hold gained only 27,781 intents a second, so the cluster took less than the offered load.
+
 **Rejected.** Reading the first minute while the last calls expire needs two periods, whose overlap would look like repeated payments.
 
 **Tests.** `TestPagesAreFetchedWhileEarlierOnesAreStored` in `internal/protocol/matching` fails without the fix. `TestPrefetchingNeitherSkipsNorRepeatsAPage` covers wrong guesses and failures.
