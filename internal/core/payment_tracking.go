@@ -168,7 +168,7 @@ func (c *callbackRunner) retainPayment(payment *wire.TrackedPayment) {
 	}
 }
 
-// recordUnconfirmedReport takes a removed payment. An outage moves none to review, since only an answer about its key does.
+// recordUnconfirmedReport takes a removed payment. An outage moves none to review, since only an answer about its key does, or a failure of that key alone.
 func (c *callbackRunner) recordUnconfirmedReport(payment *wire.TrackedPayment, report *wire.PaymentReport) {
 	detail := report.Detail
 	if report.Outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED {
@@ -177,7 +177,8 @@ func (c *callbackRunner) recordUnconfirmedReport(payment *wire.TrackedPayment, r
 	if payment.AnnouncedOutcome.IsAfter(payment.Outcome) {
 		detail = "an event states " + payment.AnnouncedOutcome.FormatName() + ", but " + detail
 	}
-	if since := payment.UnconfirmedUnixNanos; report.IsAnswered && since != 0 && c.metadata.LogUnixNanos-since >= payment.Intent.LookupAfterNanos {
+	isAboutKey := report.IsAnswered || report.FailsAlone && version.KeyFailureReviews.AppliesAt(c.metadata.Version)
+	if isAboutKey && payment.IsOverdue(c.metadata.LogUnixNanos) {
 		c.reviewPayment(payment, policy.NewReasonSet(wire.ReviewReason_REVIEW_REASON_NOT_CONFIRMED), detail)
 		return
 	}

@@ -383,3 +383,15 @@ func TestSweepReturnsEachDueKeyAndThenLaterEvents(t *testing.T) {
 	require.Len(t, dueKeys, 1)
 	require.Equal(t, c.intent.Key, payments.FindDuePayment(coretest.Gateway, dueKeys[0]).Intent.Key)
 }
+
+func TestPaymentWhoseLookupFailsAloneNeedsReview(t *testing.T) {
+	for name, c := range map[string]trackingCluster{"accepted": newAcceptedCluster(t), "final": newFinalCluster(t)} {
+		for range 2 {
+			require.Empty(t, c.listIntents(0, false), name)
+			c.advanceTime(time.Duration(finishedPaymentRetentionNanos))
+			c.applyReport(&wire.PaymentReport{Detail: "look-up: status 500", FailsAlone: true})
+		}
+		require.Len(t, c.listIntents(0, false), 1, name)
+		require.Equal(t, []wire.ReviewReason{wire.ReviewReason_REVIEW_REASON_NOT_CONFIRMED}, c.describeParkedIntent().ReviewReasons, name)
+	}
+}

@@ -851,8 +851,10 @@ type PaymentReport struct {
 	IsAnswered bool `protobuf:"varint,6,opt,name=is_answered,json=isAnswered,proto3" json:"is_answered,omitempty"`
 	// The leader's clock before the look-up.
 	StartUnixNanos int64 `protobuf:"varint,7,opt,name=start_unix_nanos,json=startUnixNanos,proto3" json:"start_unix_nanos,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether the look-ups of the key have failed in turn with answered ones of another key. From protocol 5.
+	FailsAlone    bool `protobuf:"varint,8,opt,name=fails_alone,json=failsAlone,proto3" json:"fails_alone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PaymentReport) Reset() {
@@ -932,6 +934,13 @@ func (x *PaymentReport) GetStartUnixNanos() int64 {
 		return x.StartUnixNanos
 	}
 	return 0
+}
+
+func (x *PaymentReport) GetFailsAlone() bool {
+	if x != nil {
+		return x.FailsAlone
+	}
+	return false
 }
 
 // PaymentCounts summarizes the tracked payments of an outbox.
@@ -1872,7 +1881,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\vis_resolved\x18\t \x01(\bR\n" +
 	"isResolved\x12)\n" +
 	"\x10resolution_count\x18\n" +
-	" \x01(\rR\x0fresolutionCount\"\xf8\x01\n" +
+	" \x01(\rR\x0fresolutionCount\"\x99\x02\n" +
 	"\rPaymentReport\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x123\n" +
@@ -1881,7 +1890,9 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1f\n" +
 	"\vis_answered\x18\x06 \x01(\bR\n" +
 	"isAnswered\x12(\n" +
-	"\x10start_unix_nanos\x18\a \x01(\x03R\x0estartUnixNanos\"\x9b\x02\n" +
+	"\x10start_unix_nanos\x18\a \x01(\x03R\x0estartUnixNanos\x12\x1f\n" +
+	"\vfails_alone\x18\b \x01(\bR\n" +
+	"failsAlone\"\x9b\x02\n" +
 	"\rPaymentCounts\x12#\n" +
 	"\rtracked_count\x18\x01 \x01(\x04R\ftrackedCount\x12%\n" +
 	"\x0eaccepted_count\x18\x02 \x01(\x04R\racceptedCount\x12)\n" +

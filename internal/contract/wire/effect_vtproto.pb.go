@@ -147,6 +147,7 @@ func (m *PaymentReport) CloneVT() *PaymentReport {
 	r.Detail = m.Detail
 	r.IsAnswered = m.IsAnswered
 	r.StartUnixNanos = m.StartUnixNanos
+	r.FailsAlone = m.FailsAlone
 	if rhs := m.ResponseBody; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -836,6 +837,16 @@ func (m *PaymentReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailsAlone {
+		i--
+		if m.FailsAlone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.StartUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartUnixNanos))
@@ -1888,6 +1899,9 @@ func (m *PaymentReport) SizeVT() (n int) {
 	}
 	if m.StartUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartUnixNanos))
+	}
+	if m.FailsAlone {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3650,6 +3664,26 @@ func (m *PaymentReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailsAlone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FailsAlone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7264,6 +7298,26 @@ func (m *PaymentReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailsAlone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FailsAlone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

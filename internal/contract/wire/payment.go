@@ -61,3 +61,8 @@ func (i *Intent) IsUnmatchedEvent() bool {
 func (p *TrackedPayment) NeedsLookup() bool {
 	return p.Outcome.getStage() != stageUnpaid && !p.IsResolved
 }
+
+// IsOverdue reports whether no report has confirmed p for its LookupAfter, as of unixNanos.
+func (p *TrackedPayment) IsOverdue(unixNanos int64) bool {
+	return p.UnconfirmedUnixNanos != 0 && unixNanos-p.UnconfirmedUnixNanos >= p.Intent.GetLookupAfterNanos()
+}

@@ -14,6 +14,8 @@ const (
 	KeptResendNotes Rule = Fifth
 	// CountedReturns counts the returns of applied payments apart from the others.
 	CountedReturns Rule = Fifth
+	// KeyFailureReviews moves an overdue payment to review if its look-ups fail while the gateway answers for another key.
+	KeyFailureReviews Rule = Fifth
 	// LaterGatewayPauses extends a pause of all gateways to those that have no outbox yet.
 	LaterGatewayPauses Rule = Fifth
 )

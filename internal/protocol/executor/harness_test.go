@@ -456,6 +456,9 @@ func (*testLeader) HasPaymentEvent(_, _ string) bool { return false }
 // FindDuePayment gives an event to each key that begins with "announced".
 func (*testLeader) FindDuePayment(_, dueKey string) *wire.TrackedPayment {
 	payment := &wire.TrackedPayment{Intent: &wire.Intent{Key: dueKey, Sequence: math.MaxUint32}, Outcome: wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED}
+	if strings.HasPrefix(dueKey, "overdue") {
+		payment.UnconfirmedUnixNanos = 1
+	}
 	if strings.HasPrefix(dueKey, "announced") {
 		payment.AnnouncedOutcome = wire.EffectOutcome_EFFECT_OUTCOME_RETURNED
 	}

@@ -8,6 +8,9 @@ package executor
 //
 // The first look-up after an event precedes all others, and no failures pause it: each event costs one call and one report.
 //
+// A failure does not show whether the gateway is down or cannot answer for this key, and no other payment may be due. So the look-ups
+// of an overdue payment alternate with control look-ups of a key that no payment has. The first call that breaks the pattern ends that.
+//
 // A body is in memory only from just before its look-up. Each of the two queues has as many bytes as a window's guarantee, and
 // one more body. They are not taken from the window, where one large body would keep all intents out during an outage of look-ups.
 
@@ -29,6 +32,10 @@ const (
 	reportCommitTimeout = time.Minute
 	// maxSweepCount bounds the payments that one tick reads in search of events, and maxSweptPollCount those found in a reportCommitTimeout.
 	maxSweepCount, maxSweptPollCount = 256, 16_384
+	// controlLookupCount answers between the failures of one key rule out a gateway that fails at random, in 127 of 128 polls or more.
+	controlLookupCount = 3
+	// controlKey has the form of an idempotency key, for a hash of zeros.
+	controlKey = "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa"
 )
 
 var stepPollPayment = probe.NewStep("executor.poll_payment")
@@ -40,6 +47,11 @@ type poll struct {
 	dueKey  string
 	// expiryTime is 0 until the report has been proposed.
 	expiryTime time.Duration
+	// isOverdue is true if the payment has been unconfirmed for its LookupAfter.
+	isOverdue bool
+	// While failure is set, it is the report of the payment's last look-up, and the next call is a control look-up.
+	failure              *wire.PaymentReport
+	answeredControlCount int
 }
 
 func (p *poll) hasExpired(now time.Duration) bool { return p.expiryTime != 0 && now >= p.expiryTime }
@@ -121,7 +133,7 @@ func (p *paymentPoller) loadBodies(queue *pollQueue, maxCount int) int {
 	for ; queue.loadedCount < min(len(queue.polls), maxCount) && queue.byteCount < maxBytes; queue.loadedCount++ {
 		// The report of a payment that has been deleted is ignored. A payload without an encoding equals no body at the gateway.
 		next := queue.polls[queue.loadedCount]
-		if payment := outbox.FindDuePayment(p.limiter.gateway.Name, next.dueKey); payment != nil {
+		if payment := outbox.FindDuePayment(p.limiter.gateway.Name, next.dueKey); payment != nil && next.failure == nil {
 			next.subject.body, _ = outbox.EncodePayload(payment.Intent)
 			queue.byteCount += len(next.subject.body)
 		}
@@ -179,6 +191,7 @@ func isNewlyAnnounced(payment *wire.TrackedPayment) bool {
 func (p *paymentPoller) beginPoll(dueKey string, payment *wire.TrackedPayment) *poll {
 	begun := &poll{subject: delivery{key: strings.Clone(payment.Intent.Key), isTracked: true}, dueKey: dueKey}
 	report := &wire.PaymentReport{IsAnswered: true, StartUnixNanos: p.executor.now.unixNanos}
+	begun.isOverdue = payment.IsOverdue(report.StartUnixNanos)
 	switch {
 	case !payment.NeedsLookup():
 	case p.limiter.gateway.LookupURL != "":
@@ -201,13 +214,16 @@ func (p *paymentPoller) startLookup(queue *pollQueue, begun *poll) {
 	stepPollPayment.Record()
 	e, gateway, startTime := p.executor, p.limiter.gateway, p.executor.now
 	p.inFlightCount++
-	timeout := time.Duration(gateway.RequestTimeout)
+	timeout, subject := time.Duration(gateway.RequestTimeout), &begun.subject
+	if begun.failure != nil {
+		subject = &delivery{key: controlKey, isTracked: true}
+	}
 	call := Call{
-		Gateway: gateway, Scope: e.dispatcher.config.Client.GetScope(gateway), IsLookup: true, Key: begun.subject.key,
-		Timeout: timeout, NotAfterUnixNanos: startTime.unixNanos + int64(timeout), ExpectedBodyBytes: len(begun.subject.body),
+		Gateway: gateway, Scope: e.dispatcher.config.Client.GetScope(gateway), IsLookup: true, Key: subject.key,
+		Timeout: timeout, NotAfterUnixNanos: startTime.unixNanos + int64(timeout), ExpectedBodyBytes: len(subject.body),
 	}
 	e.dispatcher.config.Client.StartCall(call, func(reply Reply) {
-		result := classifyReply(&p.limiter.outcome, &reply, &begun.subject, true)
+		result := classifyReply(&p.limiter.outcome, &reply, subject, true)
 		ended := callReport{isLookup: true, startTime: startTime.elapsed}
 		if result.signal == signalThrottled {
 			ended.signal, ended.status = result.signal, result.status
@@ -242,8 +258,30 @@ func (p *paymentPoller) finishLookup(begun *poll, result *verdict, startTime ins
 	} else if p.failureCount >= maxPollCount/16 {
 		p.resumeTime = e.now.elapsed + maxTrialInterval
 	}
-	p.proposeReport(begun, report)
+	if report = begun.selectFinalReport(report, result.signal == signalThrottled); report != nil {
+		p.proposeReport(begun, report)
+	} else {
+		begun.subject.body, p.waiting.polls = nil, append(p.waiting.polls, begun)
+	}
 	e.scheduleRun()
+}
+
+// selectFinalReport takes the report of the last call. It returns nil if p needs another call.
+func (p *poll) selectFinalReport(last *wire.PaymentReport, isThrottled bool) *wire.PaymentReport {
+	switch {
+	case p.failure != nil && !last.IsAnswered:
+		return p.failure
+	case p.failure != nil:
+		p.failure, p.answeredControlCount = nil, p.answeredControlCount+1
+		return nil
+	case last.IsAnswered || isThrottled || !p.isOverdue:
+		return last
+	case p.answeredControlCount == controlLookupCount:
+		last.FailsAlone = true
+		return last
+	}
+	p.failure = last
+	return nil
 }
 
 func (p *paymentPoller) proposeReport(begun *poll, report *wire.PaymentReport) {

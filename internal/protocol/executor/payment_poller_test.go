@@ -149,3 +149,37 @@ func TestDuePaymentsHoldFewBodies(t *testing.T) {
 		}))
 	}
 }
+
+func TestOverdueLookupFailsAloneOnlyWhileAnotherKeyIsAnswered(t *testing.T) {
+	for name, test := range map[string]struct {
+		key string
+		// statuses are those of the calls in order. 404 is an answer, for the key of the call.
+		statuses   []int
+		failsAlone bool
+	}{
+		"one key":            {"overdue", []int{500, 404, 500, 404, 500, 404, 500}, true},
+		"outage":             {"overdue", []int{500, 500}, false},
+		"intermittent":       {"overdue", []int{500, 404, 500, 404, 500, 500}, false},
+		"end of an outage":   {"overdue", []int{500, 404, 404}, false},
+		"rate limit":         {"overdue", []int{429}, false},
+		"within LookupAfter": {"due", []int{500}, false},
+	} {
+		c := newTestCluster(t, 1, 1, nil)
+		callIndex := -1
+		c.interceptCall = func(call executor.Call) *executor.Reply {
+			callIndex++
+			require.Equal(t, callIndex%2 == 0, call.Key == test.key, name)
+			if status := test.statuses[callIndex]; status != http.StatusNotFound {
+				return &executor.Reply{Status: status}
+			}
+			return nil
+		}
+		p := c.addDuePayments(1)
+		p.duePayments[0] = test.key
+		c.RunFor(10 * time.Second)
+		require.Len(t, p.reports, 1, name)
+		require.Equal(t, test.key, p.reports[0].Key, name)
+		require.Equal(t, test.failsAlone, p.reports[0].FailsAlone, name)
+		require.Len(t, test.statuses, callIndex+1, name)
+	}
+}
