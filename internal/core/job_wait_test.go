@@ -109,3 +109,38 @@ func TestFailingRowDoesNotKeepTheOthersFromTheirNextRun(t *testing.T) {
 		c.requireReplayMatches()
 	}
 }
+
+func TestPausedRunHoldsNoSlotOfItsModule(t *testing.T) {
+	c := newTenantJobCluster(t)
+	operate := func(action wire.EffectAction, key string) {
+		c.operate(0, action, "table/"+key)
+		c.runFor(60 * time.Millisecond)
+	}
+	requireRun := func(key string, hasRun bool) {
+		t.Helper()
+		require.Equal(t, hasRun, c.getJob("table/" + key).Jobs[0].Run != nil, key)
+	}
+	for index := range jobs.MaxRunCount {
+		c.startAsTenant(fmt.Sprint("a/running", index), "j")
+	}
+	c.startAsTenant("a/running0", "next")
+	c.startAsTenant("a/waiting", "j")
+	operate(wire.EffectAction_EFFECT_ACTION_PAUSE_JOB, "j/a/running0")
+	requireRun("j/a/waiting", true)
+	requireRun("next/a/running0", false)
+	operate(wire.EffectAction_EFFECT_ACTION_PAUSE_JOB, "j/a/running1")
+	c.startAsTenant("a/later", "j")
+	requireRun("j/a/later", true)
+
+	// Neither the end of a paused run nor that of a run beyond the limit frees a slot.
+	operate(wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, "j/a/running0")
+	operate(wire.EffectAction_EFFECT_ACTION_RESUME_JOB, "j/a/running1")
+	operate(wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, "j/a/running2")
+	requireRun("next/a/running0", false)
+	operate(wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, "j/a/running3")
+	requireRun("next/a/running0", true)
+	c.mayVisitRows = true
+	c.runFor(time.Second)
+	c.requireNoRuns()
+	c.requireReplayMatches()
+}

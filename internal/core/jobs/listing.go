@@ -57,7 +57,7 @@ func (o *Owner) findWaitingReason(record *corepb.JobRecord, isHoldingPayments bo
 		return err.Error()
 	case isRunning(record) && isHoldingPayments:
 		return "payments are held"
-	case !isRunning(record) && status.NextDueUnixNanos <= o.base.Metadata.LogUnixNanos && !admitsRun(o.readState().RunningKeys, key):
+	case !isRunning(record) && status.NextDueUnixNanos <= o.base.Metadata.LogUnixNanos && !o.admitsRun(key):
 		return "the module or the tenant has reached its limit of unfinished runs"
 	}
 	return ""

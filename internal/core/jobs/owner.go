@@ -20,6 +20,7 @@ import (
 
 const (
 	// MaxRunCount bounds a module's unfinished runs without a tenant, and separately those with one. Each tenant has at most one.
+	// With version.JobWaitLists, a paused run counts only for its tenant, and resumes even if the module then has more.
 	MaxRunCount = 16
 	// Without version.JobWaitLists, a run that would exceed these limits is tried again after a quarter of its wait, within these bounds.
 	minAdmissionDelayNanos = 200 * state.NanosPerMillisecond
@@ -90,7 +91,7 @@ func (o *Owner) ApplyControl(send *corepb.Send) {
 		return
 	case record.Status.IsPaused:
 		record.IsOverdue = true
-	case admitsRun(o.readState().RunningKeys, placement.ParseJobKey(control.Key)):
+	case o.admitsRun(placement.ParseJobKey(control.Key)):
 		o.beginRun(record)
 	case version.JobWaitLists.AppliesAt(o.base.Metadata.Version):
 		o.addWaitingRun(control.Key)
@@ -143,9 +144,18 @@ func listBlockingRuns(runningKeys []string, added placement.JobKey) (indexes []i
 	return indexes
 }
 
-func admitsRun(runningKeys []string, added placement.JobKey) bool {
+func (o *Owner) admitsRun(added placement.JobKey) bool {
+	runningKeys := o.readState().RunningKeys
+	if version.JobWaitLists.AppliesAt(o.base.Metadata.Version) && listBlockingRuns(runningKeys, added) != nil {
+		runningKeys = slices.DeleteFunc(runningKeys, func(text string) bool {
+			running := placement.ParseJobKey(text)
+			return running.Module == added.Module && (added.Tenant == "" || running.Tenant != added.Tenant) && o.isJobPaused(text)
+		})
+	}
 	return listBlockingRuns(runningKeys, added) == nil
 }
+
+func (o *Owner) isJobPaused(key string) bool { return o.readRecord(key).GetStatus().GetIsPaused() }
 
 // postponeRun queues the timer of a run that exceeds a limit. The blocking jobs yield until it
 // is due: one whose runs outlast its interval would otherwise take its slot back each time.
@@ -239,6 +249,7 @@ func (o *Owner) ApplyAction(action wire.EffectAction, key string) state.Result {
 		o.setPaused(record, action == wire.EffectAction_EFFECT_ACTION_PAUSE_JOB)
 	}
 	o.storeRecord(record)
+	o.fillSlots(placement.ParseJobKey(key))
 	return state.Result{}
 }
 

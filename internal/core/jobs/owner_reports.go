@@ -77,7 +77,9 @@ func (o *Owner) endRun(record *corepb.JobRecord) {
 	if record.CausePeriods = nil; status.NextDueUnixNanos != 0 {
 		o.queueTimer(record, yieldUnixNanos)
 	}
-	o.beginWaitingRun(placement.ParseJobKey(status.Key))
+	key := placement.ParseJobKey(status.Key)
+	o.advanceTenant(key)
+	o.fillSlots(key)
 }
 
 // queueCompletion uses the active version or, if that cannot run the job or lacks its completion handler, the one that has started it.

@@ -1,6 +1,6 @@
 package jobs
 
-// A due run that exceeds a limit waits in a list, at no cost until a run ends.
+// A due run that exceeds a limit waits in a list, at no cost until a run ends or is paused.
 //
 // Each of a module's two sets of MaxRunCount slots has a list of the runs that need only a slot. It is empty unless all are taken.
 // A tenant's runs also have a list of their own. Its first is in the module's list exactly while the tenant has no
@@ -113,17 +113,14 @@ func (o *Owner) advanceTenant(key placement.JobKey) {
 	}
 }
 
-// beginWaitingRun passes on the slot of the run of ended.
-func (o *Owner) beginWaitingRun(ended placement.JobKey) {
-	o.advanceTenant(ended)
-	slotList := o.getSlotList(ended)
-	text := slotList.getFirstKey()
-	if text == "" {
-		return
+// fillSlots follows the end or the pause of the run of freed. It begins the waiting runs for which its set has a slot.
+func (o *Owner) fillSlots(freed placement.JobKey) {
+	slotList := o.getSlotList(freed)
+	for text := slotList.getFirstKey(); text != "" && o.admitsRun(placement.ParseJobKey(text)); text = slotList.getFirstKey() {
+		slotList.removeKey(text)
+		o.getTenantList(placement.ParseJobKey(text)).removeKey(text)
+		record := o.readRecord(text)
+		o.beginRun(record)
+		o.storeRecord(record)
 	}
-	slotList.removeKey(text)
-	o.getTenantList(placement.ParseJobKey(text)).removeKey(text)
-	record := o.readRecord(text)
-	o.beginRun(record)
-	o.storeRecord(record)
 }

@@ -2,7 +2,7 @@ package version
 
 // These rules keep one caller from stopping the others, and secrets out of the log.
 const (
-	// JobWaitLists keeps the runs that exceed a limit in lists, from which the end of a run takes the next, instead of polling for each.
+	// JobWaitLists keeps the runs that exceed a limit in lists, from which the end or the pause of a run takes the next, instead of polling for each.
 	JobWaitLists Rule = Fifth
 	// OverdueVisitsFail ends the retries of a visit that delays the next run of its job.
 	OverdueVisitsFail Rule = Fifth
