@@ -36,7 +36,7 @@ type renewal struct {
 }
 
 // enterAnswerMargin runs at margin before the timeout. A command that provably never ran gets no further retry: a timeout
-// during one would make its outcome unknown, and its ID could then not be renewed.
+// during one would make its outcome unknown, and its ID could then not be renewed, or be reported as ahead of the cluster.
 func (c *call) enterAnswerMargin(margin time.Duration) {
 	expire := func() { c.cancel(context.DeadlineExceeded) }
 	c.mutex.Lock()
@@ -59,7 +59,11 @@ func (c *call) isInAnswerMargin() bool {
 
 // mustEndEarly requires the mutex.
 func (c *call) mustEndEarly() bool {
-	return c.renewal.isInMargin && c.renewal.isAllowed && c.history.attemptCount > 0 && !c.history.mayHaveExecuted()
+	return c.renewal.isInMargin && (c.renewal.isAllowed || c.history.isSkewed()) && c.history.attemptCount > 0 && !c.history.mayHaveExecuted()
+}
+
+func (h *attemptHistory) isSkewed() bool {
+	return h.lastFailure != nil && h.lastFailure.Code == CodeClockSkew
 }
 
 // GetTime returns the time with which id was stamped.
@@ -79,9 +83,8 @@ func (c *call) renewStaleID() (isReady bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// After clock_skew the leader's clock is behind, and must catch up with one ID.
-	isSkewed := c.history.lastFailure != nil && c.history.lastFailure.Code == CodeClockSkew
 	switch {
-	case c.history.mayHaveExecuted() || c.isFinished || isSkewed:
+	case c.history.mayHaveExecuted() || c.isFinished || c.history.isSkewed():
 		return true
 	case c.renewal.store == nil:
 		c.history.id = c.client.NewCommandID()

@@ -32,6 +32,14 @@ func testSubmitAndQueryCommands(t *testing.T, cluster *devCluster) {
 	require.Contains(t, cluster.runClientCommand(t, 3, "submit", "claims", "submit_claim", formatOwnClaim("C1")).stdout, "duplicate_claim")
 	require.Contains(t, cluster.runClientCommand(t, 1, "submit", "claims", "absent_handler", "{}").stderr, "not_found")
 
+	const lineWithID = `{"command_id": %q, "request": %s}` + "\n"
+	withFutureID := writeTemporaryFile(t, fmt.Sprintf(lineWithID+lineWithID, newCommandID(time.Now().AddDate(10, 0, 0)), formatOwnClaim("C9"), id, formatOwnClaim("C1")))
+	for range 2 {
+		future := cluster.runClientCommand(t, 1, "submit", "claims", "submit_claim", "--with-ids", "--file", withFutureID, "--results=-", "--timeout=3s")
+		require.Contains(t, future.stderr, "1 accepted, 0 rejected, 1 failed")
+		require.Contains(t, future.stdout, `"code":"invalid_request"`)
+	}
+
 	lines := []string{formatOwnClaim("C2"), "", `{"claim_id": 3}`, formatOwnClaim("C1"), "not JSON", formatOwnClaim("C3")}
 	output := cluster.runClientCommand(t, 1, "submit", "claims", "submit_claim", "--results=-", "--file", writeTemporaryFile(t, "\uFEFF"+strings.Join(lines, "\r\n")))
 	var answers []string

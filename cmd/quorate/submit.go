@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -16,6 +17,9 @@ import (
 	"github.com/nivara-health/quorate/internal/command/requestfile"
 	"github.com/nivara-health/quorate/internal/library/tracecontext"
 )
+
+// maxLineIDLead is how far the ID of a line may be ahead of the cluster's time and stop its job until then, instead of failing alone.
+const maxLineIDLead = 5 * time.Minute
 
 type submitCommand struct {
 	requestFlags
@@ -71,8 +75,22 @@ func (c *submitCommand) submitRequest(ctx context.Context, clusterClient *client
 			done(nil, err)
 			return
 		}
+		report := done
+		done = func(result *client.Result, err error) {
+			report(result, convertFutureIDRefusal(err, command.ID, clusterClient))
+		}
 	}
 	clusterClient.SubmitAsync(ctx, command, done)
+}
+
+// convertFutureIDRefusal makes clock_skew final for a line whose ID no later run would get past in reasonable time.
+// The line is sent first, since a cluster whose clocks were ahead may have its receipt.
+func convertFutureIDRefusal(err error, id client.CommandID, clusterClient *client.Client) error {
+	if client.GetCode(err) != client.CodeClockSkew || id.GetTime().Sub(clusterClient.NewCommandID().GetTime()) <= maxLineIDLead {
+		return err
+	}
+	return &client.Error{Code: client.CodeInvalidRequest, CommandID: id, Message: fmt.Sprintf(
+		"command_id is stamped %s, more than %v ahead of the cluster's time", id.GetTime().UTC().Format(time.RFC3339), maxLineIDLead)}
 }
 
 func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client, session *client.Session) error {
