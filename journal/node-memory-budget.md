@@ -73,4 +73,4 @@ One change stops the huge pages from being faulted in again near the budget. I i
 
 - A leader keeps about 350 bytes for each other partition, which is 350 MB if one node leads 1,024.
 - A deployment is committed faster than it is written and archived, and busy cores had hidden that. So its copies beyond 128 MiB follow at 32 MiB a second at most, on any number of nodes. A slower disk or archive was not tried.
-- No Go test covers that pace, the single relocation, or the huge pages. Only the runs above do.
+- `TestCopiesOfALargeDeploymentArePaced` fails without that pace. No Go test covers the huge pages; only the runs above do.

@@ -11,4 +11,4 @@ That alone left a peak of 2,271 MiB, with 158 MB of entries that had been read, 
 The next profile had 167 MB of memtable chunks. A checkpoint that carried a module's ledger entry into the next memtable copied it, and the chunk of 1 MiB then stayed, uncounted, for the small records
 behind it. Such a value is now shared.
 
-**Tests.** `TestRelocationsOfManyGroupsDoNotOutrunTheDisk` and `TestCarriedSharedValueIsNotCopied`.
+**Tests.** `TestRelocationsOfManyGroupsDoNotOutrunTheDisk`, `TestGroupRelocatesNothingWhileAnotherReadsItsLog` and `TestCarriedSharedValueIsNotCopied`.

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 )
 
 func requireLogEntries(t *testing.T, log *Log, expected []*raftpb.Entry) {
@@ -174,4 +175,48 @@ func TestRelocationsOfManyGroupsDoNotOutrunTheDisk(t *testing.T) {
 		require.Less(t, f.store.wal.CountUnsyncedBytes(), uint64(groupCount*entryBytes/4))
 		return releasedCount == groupCount
 	}))
+}
+
+// observedDisk calls onRead within each read of a file.
+type observedDisk struct {
+	disk.Disk
+	onRead func()
+}
+
+type observedFile struct {
+	disk.File
+	owner *observedDisk
+}
+
+func (d *observedDisk) OpenFile(name string) (disk.File, error) {
+	file, err := d.Disk.OpenFile(name)
+	return observedFile{file, d}, err
+}
+
+func (f observedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.owner.onRead()
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestGroupRelocatesNothingWhileAnotherReadsItsLog(t *testing.T) {
+	f := newSimulatedFixture(t, 1)
+	observed := &observedDisk{Disk: f.disk, onRead: func() {}}
+	f.disk, f.limits.LogBytes = observed, 1<<20
+	f.openStore()
+	first, _ := f.openGroup(0)
+	second, _ := f.openGroup(1)
+	f.appendEntries(first, 1, 100)
+	f.appendEntries(second, 1, 100)
+	first.slots[0].cached, first.evictedCount = nil, 1
+	walPosition, readCount := f.store.wal.GetSyncedEnd(), 0
+	observed.onRead = func() {
+		readCount++
+		second.releaseRecords(walPosition, 1<<20)
+	}
+	first.releaseRecords(walPosition, 1<<20)
+	require.Equal(t, 1, readCount)
+	require.Zero(t, first.countSlotsBelow(walPosition))
+	require.Equal(t, 1, second.countSlotsBelow(walPosition), "both groups have had their entries in memory")
+	second.releaseRecords(walPosition, 1<<20)
+	require.Zero(t, second.countSlotsBelow(walPosition))
 }
