@@ -122,3 +122,25 @@ func TestBurstOfLargeWritesIsRefusedBeforeItIsLogged(t *testing.T) {
 		c.requireResult(fmt.Sprint(expectedCount+1), c.call(c.newCommand("add:a/1:a", "a/1")))
 	}
 }
+
+// The machines of the test cluster record no runs, like a node without a replica of the decider.
+func TestTransactionsThatRunOnOtherNodesEndALargeEstimate(t *testing.T) {
+	c, outputs := newTestCluster(t, 1, 2, 1), &flow.OutputWindow{}
+	c.groups[0].getLeader().requests.Outputs = outputs
+	startTransaction := func(index int) *pendingCall {
+		home, last := fmt.Sprintf("a/%d", index), fmt.Sprintf("b/%d", index)
+		return c.start(c.newCommand("add:"+last+":a", home, last))
+	}
+	command := c.newCommand("add:b/1:a", "a/1", "b/1").GetCommand()
+	outputs.RecordRun(command.Module, command.Handler, 4<<20)
+	for index := range 8 {
+		c.requireResult("1", startTransaction(index).waitForResponse())
+	}
+	var calls []*pendingCall
+	for index := range 20 {
+		calls = append(calls, startTransaction(8+index))
+	}
+	for _, call := range calls {
+		c.requireResult("1", call.waitForResponse())
+	}
+}

@@ -30,9 +30,10 @@ func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) 
 	}
 	switch verdict := p.requests.Flow.Admit(r, getPriority(message), r.ByteCount, r.Arrival); {
 	case !verdict.IsAdmitted:
-		p.requests.ReleaseOutput(r)
+		refusal := request.NewCapacityRefusal(verdict.RetryDelay)
+		p.requests.ReleaseOutput(r, refusal)
 		p.requests.CountError(message)
-		respond(request.NewCapacityRefusal(verdict.RetryDelay))
+		respond(refusal)
 	default:
 		p.scheduleDispatch(message, verdict.ArrivedCount)
 	}

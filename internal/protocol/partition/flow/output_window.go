@@ -22,10 +22,16 @@ const (
 
 type handlerName struct{ module, handler string }
 
+type outputEstimate struct {
+	byteCount atomic.Int64
+	// runCount counts the handler's runs on this node since the one that began the estimate.
+	runCount atomic.Uint64
+}
+
 // OutputWindow is a node's admission of the commands with large outputs. Its zero value is ready, and it is safe for concurrent use.
 type OutputWindow struct {
 	// estimates is nil while no handler has one. A change of its keys replaces it under mutex.
-	estimates atomic.Pointer[map[handlerName]*atomic.Int64]
+	estimates atomic.Pointer[map[handlerName]*outputEstimate]
 
 	mutex sync.Mutex
 	// extraBytes is the window's size beyond minWindowBytes.
@@ -33,7 +39,7 @@ type OutputWindow struct {
 	callerBytes           map[uint64]int
 }
 
-func (w *OutputWindow) findEstimate(name handlerName) *atomic.Int64 {
+func (w *OutputWindow) findEstimate(name handlerName) *outputEstimate {
 	if estimates := w.estimates.Load(); estimates != nil {
 		return (*estimates)[name]
 	}
@@ -46,26 +52,49 @@ func (w *OutputWindow) RecordRun(module, handler string, byteCount int) {
 		return
 	}
 	name := handlerName{module, handler}
-	estimate, nextBytes := w.findEstimate(name), int64(byteCount)
-	if estimate == nil && byteCount <= minEstimateBytes {
-		return
+	if estimate := w.findEstimate(name); estimate != nil {
+		estimate.runCount.Add(1)
+		w.updateEstimate(name, estimate, int64(byteCount))
+	} else if byteCount > minEstimateBytes {
+		w.updateEstimate(name, nil, int64(byteCount))
 	}
+}
+
+// CountRuns returns a number that changes with each RecordRun of a handler that has an estimate.
+func (w *OutputWindow) CountRuns(module, handler string) uint64 {
+	if estimate := w.findEstimate(handlerName{module, handler}); estimate != nil {
+		return estimate.runCount.Load()
+	}
+	return 0
+}
+
+// RecordReceipt takes a command that has succeeded, with CountRuns at its reservation. A transaction runs on the nodes of its decider,
+// and a retry not at all, so no run need ever lower an estimate. A prompt receipt without a run on this node therefore counts as one.
+func (w *OutputWindow) RecordReceipt(module, handler string, runCount uint64, resultBytes int, latency time.Duration) {
+	name := handlerName{module, handler}
+	if estimate := w.findEstimate(name); estimate != nil && estimate.runCount.Load() == runCount && latency <= maxOutputLatency {
+		w.updateEstimate(name, estimate, int64(resultBytes))
+	}
+}
+
+// updateEstimate begins an estimate if estimate is nil, and ends one that has become small.
+func (w *OutputWindow) updateEstimate(name handlerName, estimate *outputEstimate, nextBytes int64) {
 	if estimate != nil {
-		if nextBytes = max(nextBytes, (estimate.Load()+nextBytes)/2); nextBytes > minEstimateBytes/2 {
-			estimate.Store(nextBytes)
+		if nextBytes = max(nextBytes, (estimate.byteCount.Load()+nextBytes)/2); nextBytes > minEstimateBytes/2 {
+			estimate.byteCount.Store(nextBytes)
 			return
 		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	estimates := map[handlerName]*atomic.Int64{}
+	estimates := map[handlerName]*outputEstimate{}
 	if previous := w.estimates.Load(); previous != nil {
 		maps.Copy(estimates, *previous)
 	}
 	if delete(estimates, name); estimate == nil {
 		// The names may refer to the buffer of an entry.
-		name, estimate = handlerName{strings.Clone(module), strings.Clone(handler)}, &atomic.Int64{}
-		estimate.Store(nextBytes)
+		name, estimate = handlerName{strings.Clone(name.module), strings.Clone(name.handler)}, &outputEstimate{}
+		estimate.byteCount.Store(nextBytes)
 		estimates[name] = estimate
 	}
 	if w.estimates.Store(&estimates); len(estimates) == 0 {
@@ -93,7 +122,7 @@ func (w *OutputWindow) ReserveOutput(module, handler string, callerHash uint64) 
 	if w.callerBytes == nil {
 		w.callerBytes = map[uint64]int{}
 	}
-	byteCount = int(estimate.Load())
+	byteCount = int(estimate.byteCount.Load())
 	w.usedBytes += byteCount
 	w.callerBytes[callerHash] += byteCount
 	return byteCount, true

@@ -51,3 +51,16 @@ func TestFullWindowAdmitsOtherHandlersAndCallers(t *testing.T) {
 	}
 	require.Nil(t, w.estimates.Load(), "small runs end an estimate")
 }
+
+func TestReceiptKeepsTheEstimateOfALocalRunOrALargeResult(t *testing.T) {
+	var w OutputWindow
+	w.RecordRun("module", "large", largeOutputBytes)
+	runCount := w.CountRuns("module", "large")
+	w.RecordRun("module", "large", largeOutputBytes)
+	for range 8 {
+		w.RecordReceipt("module", "large", runCount, 100, time.Millisecond)
+		w.RecordReceipt("module", "large", runCount+1, 100, 2*maxOutputLatency)
+		w.RecordReceipt("module", "large", runCount+1, largeOutputBytes, time.Millisecond)
+	}
+	require.Equal(t, minWindowBytes/largeOutputBytes, fillWindow(&w, 0))
+}

@@ -16,11 +16,14 @@ func (t *Table) ReserveOutput(r *Request) (isAdmitted bool) {
 		return true
 	}
 	r.outputBytes, isAdmitted = t.Outputs.ReserveOutput(command.Module, command.Handler, r.callerHash)
+	if r.outputBytes > 0 {
+		r.handlerRunCount = t.Outputs.CountRuns(command.Module, command.Handler)
+	}
 	return isAdmitted
 }
 
-// ReleaseOutput reverses ReserveOutput.
-func (t *Table) ReleaseOutput(r *Request) {
+// ReleaseOutput reverses ReserveOutput. response answers r.
+func (t *Table) ReleaseOutput(r *Request, response *wire.Response) {
 	if r.outputBytes == 0 {
 		return
 	}
@@ -29,7 +32,10 @@ func (t *Table) ReleaseOutput(r *Request) {
 		latency = t.clock.GetElapsed() - r.Arrival
 	}
 	t.Outputs.ReleaseOutput(r.outputBytes, r.callerHash, latency)
-	r.outputBytes = 0
+	if r.outputBytes = 0; response.Code == wire.Code_CODE_OK {
+		command := r.GetCommand()
+		t.Outputs.RecordReceipt(command.Module, command.Handler, r.handlerRunCount, len(response.Result), latency)
+	}
 }
 
 // NewOutputRefusal returns the answer to a request for which ReserveOutput has failed.

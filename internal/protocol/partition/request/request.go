@@ -32,8 +32,9 @@ type Request struct {
 	ByteCount                int
 	Session                  session.Vector
 	callerHash               uint64
-	// outputBytes is the request's part of Table.Outputs.
-	outputBytes int
+	// outputBytes is the request's part of Table.Outputs, and handlerRunCount the CountRuns of that at the reservation.
+	outputBytes     int
+	handlerRunCount uint64
 	// InLog is true from the proposal until the log shows that the request did not execute.
 	InLog bool
 	// JoinedAttempt is true if the request waits for an attempt that another one began.

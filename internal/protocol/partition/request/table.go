@@ -62,7 +62,7 @@ func (t *Table) Answer(r *Request, response *wire.Response) {
 	t.countAnswer(r, response.Code)
 	t.recordStartTime(r, response.Code)
 	t.Flow.RecordAnswer(r, r.ByteCount)
-	t.ReleaseOutput(r)
+	t.ReleaseOutput(r, response)
 	respond(response)
 }
 
