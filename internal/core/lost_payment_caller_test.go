@@ -1,6 +1,7 @@
 package core
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -46,6 +47,24 @@ func TestUpdatesOfALostPaymentInheritItsCaller(t *testing.T) {
 	c.bookLostPayment("paid")
 	c.reopen(0)
 	require.Equal(t, wire.LostPaymentCaller, wire.Caller(c.getPayment().Intent.Caller))
+}
+
+// A returned rejection would be final, and so end a timer that ran until the finalization.
+func TestTimerWithoutACallerIsRetriedIfItsCalleeRequiresARole(t *testing.T) {
+	c := newTestClusterAtVersion(t, version.Third, 0)
+	c.deployRequirements("inner", "i1", nil)
+	c.deployRequirements("script", "s1", nil)
+	call := strings.TrimSpace(formatCall("inner/run1", "add:a/1:a"))
+	c.run("timer:a/1:t:5000:"+strings.ReplaceAll(call, ":", "."), "a/1")
+	c.protocolVersion = version.Fifth
+	c.deployRequirements("inner", "i2", requireApprover)
+	c.runSendsFor(6 * time.Second)
+	require.Len(t, c.listFailedSends(), 1)
+
+	c.deployRequirements("inner", "i3", nil)
+	c.runSendsFor(time.Minute)
+	require.Equal(t, "1", c.runAs(operator, "get:a/1:a", "a/1"))
+	c.requireReplayMatches()
 }
 
 // The timer is set below protocol 4, and sends to a handler that requires a role when it fires.
