@@ -43,14 +43,19 @@ func (in *instance) countCacheMisses(remainingFuel int64) {
 	in.cacheMissCount += uint64(max(takeRangeCount(lines[:len(in.memory.guest)/rewrite.LineBytes])-cachedRangeCount, 0))
 }
 
-// takeRangeCount clears lines, whose length is a multiple of 8, and returns how many ranges of adjacent ones were
-// marked. A processor prefetches the rest of a range.
+// takeRangeCount clears lines, whose length is a multiple of 8, and returns how many ranges the marked ones form. A line continues
+// a range if it is adjacent to its end, or was loaded in the same interval, as in a scan of wide structs. A processor prefetches those.
 func takeRangeCount(lines []byte) (rangeCount int) {
-	var precedingMark uint64
+	precedingIndex, precedingInterval := 0, byte(0)
 	for offset := 0; offset < len(lines); offset += 8 {
-		marks := binary.LittleEndian.Uint64(lines[offset:])
-		rangeCount += bits.OnesCount64(marks &^ (marks<<8 | precedingMark))
-		precedingMark = marks >> 56
+		for marks := binary.LittleEndian.Uint64(lines[offset:]); marks != 0; {
+			shift := bits.TrailingZeros64(marks) &^ 7
+			index, interval := offset+shift/8, byte(marks>>shift)
+			if index != precedingIndex+1 && interval != precedingInterval {
+				rangeCount++
+			}
+			precedingIndex, precedingInterval, marks = index, interval, marks&^(0xff<<shift)
+		}
 	}
 	clear(lines)
 	return rangeCount

@@ -81,6 +81,16 @@ func TestInstructionLimitEndsALoopOverALargeInput(t *testing.T) {
 	require.GreaterOrEqual(t, outcome.ConsumedFuel, sandbox.DefaultInstructionLimit*3)
 }
 
+func TestSequentialScanOfWideRecordsHasNoCacheMisses(t *testing.T) {
+	module := loadModule(t, sharedLoader, buildCacheMiss)
+	invocation := module.newInvocation(t, "search_records", `{"id": "s1"}`)
+	invocation.FuelLimit, invocation.LimitsCacheMisses = 20_000_000, true
+	outcome, err := module.Invoke(invocation, newMemoryHost())
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, outcome.ConsumedFuel, invocation.FuelLimit)
+	require.Zero(t, outcome.CacheMissCount)
+}
+
 // The first run leaves marks in the instance that the others use.
 func TestCacheMissCountDoesNotDependOnEarlierRuns(t *testing.T) {
 	module := loadModule(t, sharedLoader, buildCacheMiss)

@@ -3,8 +3,10 @@ package rewrite
 // Loads set a byte of the line table, which follows the card table. The host counts cache misses from it. It consumes no fuel.
 const (
 	lineShift = 6
-	// LineBytes is the amount of guest memory for which the table has one byte, which is 0 or 1.
+	// LineBytes is the amount of guest memory for which the table has one byte.
 	LineBytes = 1 << lineShift
+	// That byte is the interval of the line's last load: the low bits of the fuel, in units of 4,096. It is 0 without a load.
+	intervalShift = 12
 )
 
 // needsLineMark precedes track for a load, and reports whether that must mark its line. One need not
@@ -32,6 +34,8 @@ func (in *instrumenter) emitMarkedLoad(load instruction) {
 func (l *layout) emitLineMark(a *assembler, addressLocal int64) {
 	a.emitLocals(addressLocal)
 	a.emitI32Operation(opI32ShrU, lineShift)
-	a.emitWith(opI32Const, 1)
+	a.emitWith(opGlobalGet, l.fuelGlobal)
+	a.emit(opI32WrapI64)
+	a.emitI32Operation(opI32ShrU, intervalShift)
 	a.emitWith(opI32Store8, l.lineTableOffset)
 }

@@ -211,7 +211,7 @@ func TestOutputIsStable(t *testing.T) {
 			instruction{opI32Const, 1}, instruction{opLocalSet, counterLocal}, instruction{opBr, 0}, end, instruction{opUnreachable, 0}))
 	module, err := Instrument(buildModule(code), testMemoryPages)
 	require.NoError(t, err)
-	require.Equal(t, "c893e9836050bd04d547cdf4102bd91276e9b8f3959ec94b94ae4bfc4afc3885", fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
+	require.Equal(t, "4acb6328cd39505f54b1a8e410c7d8e25c97de38bbc37f256399245a05ae373f", fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
 }
 
 // drawWrite returns a store, copy or fill near the address in local 1.

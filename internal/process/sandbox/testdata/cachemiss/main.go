@@ -1,4 +1,4 @@
-// Command cachemiss is a test module whose handler loops over dependent loads from 16 MiB of memory.
+// Command cachemiss is a test module whose handlers loop over loads from 16 MiB of memory.
 package main
 
 import "github.com/nivara-health/quorate/sdk"
@@ -27,12 +27,26 @@ func followIndexes(_ *sdk.Context, request Request) (Request, error) {
 	return request, nil
 }
 
+// searchRecords treats next as records of about 200 bytes, and reads one word of each, in order.
+func searchRecords(_ *sdk.Context, request Request) (Request, error) {
+	for {
+		for index := 0; index < indexCount; index += 40 + index%23 {
+			if next[index] == indexCount {
+				return request, nil
+			}
+		}
+	}
+}
+
 var subject = sdk.NewEntityType("subject")
 
 func init() {
 	sdk.Register(&sdk.Module{
 		Name: "cachemiss", EntityTypes: []*sdk.EntityType{subject},
-		Handlers: []sdk.Handler{sdk.Command("follow_indexes", followIndexes, subject.Declare("{id}"))},
+		Handlers: []sdk.Handler{
+			sdk.Command("follow_indexes", followIndexes, subject.Declare("{id}")),
+			sdk.Command("search_records", searchRecords, subject.Declare("{id}")),
+		},
 	})
 }
 
