@@ -23,18 +23,51 @@ type Capture struct {
 type captureFinder struct {
 	functions map[*types.Func]*function
 	isVisited map[*function]bool
-	captures  map[*types.Package][]Capture
+	// isInitialCall has the callees' names in the calls that initialization makes.
+	isInitialCall map[*ast.Ident]bool
+	captures      map[*types.Package][]Capture
 }
 
-// FindCaptures follows the calls by name that initialization makes within packages.
+// FindCaptures follows the calls by name that initialization makes within packages. It omits the functions that a run may call
+// too: a registered variable is on the heap, so each of those calls would allocate it.
 func FindCaptures(packages []*Package) map[*types.Package][]Capture {
-	finder := &captureFinder{functions: indexFunctions(packages), isVisited: map[*function]bool{}, captures: map[*types.Package][]Capture{}}
+	finder := &captureFinder{functions: indexFunctions(packages), isVisited: map[*function]bool{}, isInitialCall: map[*ast.Ident]bool{}}
+	finder.visitInitialization(packages)
+	clear(finder.isVisited)
+	for _, owner := range packages {
+		for name := range owner.Info.Uses {
+			if !finder.isInitialCall[name] {
+				finder.excludeFunction(owner, name)
+			}
+		}
+	}
+	finder.visitInitialization(packages)
+	return finder.captures
+}
+
+func (f *captureFinder) visitInitialization(packages []*Package) {
+	f.captures = map[*types.Package][]Capture{}
 	forEachDeclaration(packages, func(owner *Package, declaration ast.Decl) {
 		if declared, isFunction := declaration.(*ast.FuncDecl); !isFunction || declared.Name.Name == "init" && declared.Recv == nil {
-			finder.visitCode(owner, declaration)
+			f.visitCode(owner, declaration)
 		}
 	})
-	return finder.captures
+}
+
+// excludeFunction marks the function that name denotes, if any, and those that it mentions, as visited.
+func (f *captureFinder) excludeFunction(owner *Package, name *ast.Ident) {
+	used, isFunction := owner.Info.Uses[name].(*types.Func)
+	if !isFunction {
+		return
+	}
+	if excluded := f.functions[used.Origin()]; excluded != nil && !f.isVisited[excluded] {
+		f.isVisited[excluded] = true
+		for node := range ast.Preorder(excluded.body) {
+			if mentioned, isName := node.(*ast.Ident); isName {
+				f.excludeFunction(excluded.owner, mentioned)
+			}
+		}
+	}
 }
 
 func (f *captureFinder) visitCode(owner *Package, code ast.Node) {
@@ -44,6 +77,7 @@ func (f *captureFinder) visitCode(owner *Package, code ast.Node) {
 		case *ast.CallExpr:
 			isCalled[ast.Unparen(node.Fun)] = true
 			if callee := owner.getCallee(node); callee != nil {
+				f.isInitialCall[getName(node.Fun)] = true
 				f.visitFunction(f.functions[callee.Origin()])
 			}
 		case *ast.SelectorExpr:

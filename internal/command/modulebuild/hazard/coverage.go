@@ -24,6 +24,8 @@ type Coverage struct {
 	isExempt      map[types.Object]bool
 	// hasLazyVariables marks the packages with a variable that the body of a sync.Once may write.
 	hasLazyVariables map[string]bool
+	// mayHoldResettableState marks the direct and indirect imports of the resettable packages, which may pass them their state.
+	mayHoldResettableState map[string]bool
 }
 
 // NewCoverage checks the packages of ownPaths, except for resettablePaths and for the variables that those write.
@@ -31,7 +33,10 @@ type Coverage struct {
 // If that is unknown, it exempts the body's package and its imports.
 // Each of packages follows its imports.
 func NewCoverage(packages []*Package, findings []Finding, ownPaths, resettablePaths []string) *Coverage {
-	c := &Coverage{isTransparent: map[string]bool{"": true}, isExempt: map[types.Object]bool{}, hasLazyVariables: map[string]bool{}}
+	c := &Coverage{
+		isTransparent: map[string]bool{"": true}, isExempt: map[types.Object]bool{},
+		hasLazyVariables: map[string]bool{}, mayHoldResettableState: map[string]bool{},
+	}
 	for _, path := range transparentStandardPaths {
 		c.isTransparent[path] = true
 	}
@@ -50,6 +55,9 @@ func NewCoverage(packages []*Package, findings []Finding, ownPaths, resettablePa
 		}
 		for _, imported := range current.Types.Imports() {
 			lazyVariables[imported] = append(lazyVariables[imported], variables...)
+			if path := current.Types.Path(); c.mayHoldResettableState[path] || slices.Contains(resettablePaths, path) {
+				c.mayHoldResettableState[imported.Path()] = true
+			}
 		}
 		if path := current.Types.Path(); isLazy[current.Types] || !isKnown ||
 			len(variables) > 0 && (usesUnsafe || !c.exemptLazyVariables(current, variables, ownPaths)) {
@@ -107,9 +115,10 @@ func (c *Coverage) IsChecked(variable *types.Var) bool {
 	return isPackageLevel(variable) && c.isTransparent[path] && !slices.Contains(transparentStandardPaths, path) && !c.isExempt[variable]
 }
 
-// ChecksCaptures reports whether the check begins at the captures of the author's package with path. One may share memory with a lazy variable.
+// ChecksCaptures reports whether the check begins at the captures of the author's package with path.
+// One may share memory with a lazy variable, or with the state of a resettable package.
 func (c *Coverage) ChecksCaptures(path string) bool {
-	return c.isTransparent[path] && !c.hasLazyVariables[path]
+	return c.isTransparent[path] && !c.hasLazyVariables[path] && !c.mayHoldResettableState[path]
 }
 
 // IsLeftToSandbox reports whether finding is an indirect write that the check detects if it happens.

@@ -47,3 +47,20 @@ func TestCoverageExemptsOnlyWhatTheBodyOfAOnceMayWrite(t *testing.T) {
 		assert.Equal(t, isChecked, coverage.IsChecked(checked.Types.Scope().Lookup("state").(*types.Var)), source)
 	}
 }
+
+func TestCoverageOmitsTheCapturesOfWhatAResettablePackageImports(t *testing.T) {
+	paths := []string{"leaf", "middle", "top"}
+	var packages []*Package
+	for index, path := range paths {
+		packages = append(packages, &Package{Types: types.NewPackage(path, path), Info: &types.Info{}})
+		if index > 0 {
+			packages[index].Types.SetImports([]*types.Package{packages[index-1].Types})
+		}
+	}
+	for resettableIndex, resettablePath := range paths {
+		coverage := NewCoverage(packages, nil, paths, []string{resettablePath})
+		for index, path := range paths {
+			assert.Equal(t, index > resettableIndex, coverage.ChecksCaptures(path), "%s, with %s resettable", path, resettablePath)
+		}
+	}
+}
