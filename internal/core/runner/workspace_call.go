@@ -107,7 +107,7 @@ func (w *Workspace) Call(importName, request []byte, fuelLimit uint64) (executio
 		if len(w.call.Caller) == 0 { // An earlier protocol has accepted this work. A returned rejection would end it for good.
 			return execution.Outcome{}, NewRuleError("call of %s without a caller: %v", importName, err)
 		}
-		return execution.Outcome{Rejection: &wire.Rejection{Code: execution.RejectionForbidden, Message: err.Error()}}, nil //nolint:nilerr // The calling handler continues.
+		return execution.Outcome{Rejection: &wire.Rejection{Code: execution.RejectionForbidden, Message: err.Error()}}, nil // The calling handler continues.
 	}
 	stepCallModule.Record()
 	callerVersion, callerHandler := w.version, w.handler
