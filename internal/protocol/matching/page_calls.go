@@ -86,8 +86,11 @@ func (r *listingReader) startPageCall(cursor string) {
 	})
 }
 
-// prefetchPage makes no call that the pager would delay.
+// prefetchPage makes no call that the pager would delay, and none unless the reader runs: a later pass may have ended its comparison.
 func (r *listingReader) prefetchPage() {
+	if r.readingDeadline == 0 {
+		return
+	}
 	byteCount := 0
 	for _, call := range r.calls.queue {
 		byteCount += call.byteCount

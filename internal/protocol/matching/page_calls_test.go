@@ -26,6 +26,8 @@ type largePageGateway struct {
 	bodyField    string
 	failingIndex int
 	callCount    int
+	// extraDelay lengthens each call.
+	extraDelay time.Duration
 }
 
 func (g *largePageGateway) StartCall(call executor.Call, done func(executor.Reply)) {
@@ -41,7 +43,7 @@ func (g *largePageGateway) StartCall(call executor.Call, done func(executor.Repl
 	if index == g.failingIndex {
 		reply, g.failingIndex = executor.Reply{Status: http.StatusServiceUnavailable}, -1
 	}
-	g.partition.Schedule(time.Millisecond, func() { done(reply) })
+	g.partition.Schedule(time.Millisecond+g.extraDelay, func() { done(reply) })
 }
 
 func TestPagesAreFetchedWhileEarlierOnesAreStored(t *testing.T) {
@@ -71,5 +73,24 @@ func TestPrefetchingNeitherSkipsNorRepeatsAPage(t *testing.T) {
 				require.Equal(t, wire.LostPaymentKind_LOST_PAYMENT_KIND_MISSING, record.Kind, bodyField)
 			}
 		}
+	}
+}
+
+func TestEndedComparisonFetchesNoFurtherPage(t *testing.T) {
+	for name, endComparison := range map[string]func(*heldPartition){
+		"another node has compared a statement": func(p *heldPartition) {
+			p.hold.Stage, p.hold.Causes = wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE, []string{"lost_payment"}
+		},
+		"another node has received a statement": func(p *heldPartition) { p.hold.StatementDigest = []byte("digest") },
+	} {
+		p := newHeldPartition()
+		gateway := &largePageGateway{partition: p, pageCount: 100, failingIndex: -1, extraDelay: time.Second}
+		p.gateway.RequestsPerSecond = 10_000
+		p.startMatcherUntil(gateway, func() bool { return gateway.callCount > 0 })
+		endComparison(p)
+		p.RunFor(2 * maxReadingDuration)
+		callCount := gateway.callCount
+		p.runForAMinute()
+		require.Equal(t, callCount, gateway.callCount, name)
 	}
 }
