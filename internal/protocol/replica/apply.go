@@ -193,6 +193,7 @@ func (a *applier) executeEntries(entries []*raftpb.Entry) (executedIndex, digest
 		appended := group.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
 		expected := state.GetApplied().Index + uint64(len(a.executed)) + 1
 		if state.GetOverlay().IsFull() {
+			stepDeferExecution.Record()
 			a.deferred = slices.Clone(entries[entryIndex:])
 			break
 		}

@@ -29,6 +29,7 @@ const maxUncommittedEntries = 40
 
 var (
 	stepExecuteOnAppend = probe.NewStep("replica.execute_on_append")
+	stepDeferExecution  = probe.NewStep("replica.defer_execution")
 	stepRollBack        = probe.NewStep("replica.roll_back")
 )
 

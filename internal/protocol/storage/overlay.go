@@ -35,6 +35,9 @@ func (o *Overlay) EndExecution() { o.state.charge.setUncommittedBytes(o.CountEnt
 
 // IsFull reports whether the node's EntryMemory has no room for another uncommitted entry of this group.
 func (o *Overlay) IsFull() bool {
+	if isFull := o.state.store.options.IsEntryMemoryFull; isFull != nil {
+		return isFull()
+	}
 	charge := &o.state.charge
 	return charge.memory != nil && (charge.memory.isFull.Load() || charge.uncommittedBytes > 0 && charge.memory.isHalfFull.Load())
 }

@@ -42,6 +42,8 @@ type Options struct {
 	Limits  Limits
 	// EntryMemory, if not nil, bounds the large entries that the groups execute at once.
 	EntryMemory *EntryMemory
+	// IsEntryMemoryFull, if not nil, answers Overlay.IsFull in a simulation, which cannot have an EntryMemory.
+	IsEntryMemoryFull func() bool
 	// MapSpillFile, if not nil, keeps the writes of an oversized entry off the heap.
 	MapSpillFile rowtable.MapFileFunc
 	// RestartMarker, if not nil, follows the log. Any fault invalidates it.

@@ -15,6 +15,9 @@ type history struct {
 	sdk.UnknownFields
 	// Statuses begins with "pending".
 	Statuses []string `quorate:"1,statuses"`
+	// IsEmitted is false while the row is only that of a lost payment.
+	IsEmitted bool `quorate:"2,is_emitted"`
+	IsLost    bool `quorate:"3,is_lost"`
 }
 
 var (
@@ -25,10 +28,29 @@ var (
 	settlement     = sdk.Settlement{LookupAfter: 24 * time.Hour, ReturnPeriod: 5 * 24 * time.Hour}
 )
 
+// sendTransfer also emits the key of a lost payment, which the runtime must neither pay nor report twice.
 func sendTransfer(ctx *sdk.Context, request transfer) (sdk.Empty, error) {
-	histories.Put(ctx, request.TransferID, history{Statuses: []string{"pending"}})
-	transfers.Emit(ctx, request.TransferID, "only", request)
+	row, isFound := histories.Get(ctx, request.TransferID)
+	if !isFound {
+		row.Statuses = []string{"pending"}
+	}
+	if !row.IsEmitted {
+		row.IsEmitted = true
+		histories.Put(ctx, request.TransferID, row)
+		transfers.Emit(ctx, request.TransferID, "only", request)
+	}
 	return sdk.Empty{}, nil
+}
+
+// bookLostTransfer records the status that its run stands for.
+func bookLostTransfer(ctx *sdk.Context, lost sdk.LostPayment[transfer]) (sdk.LostPaymentResult, error) {
+	row, isFound := histories.Get(ctx, lost.Payload.TransferID)
+	if !isFound {
+		row.Statuses = []string{"pending"}
+	}
+	row.Statuses, row.IsLost = append(row.Statuses, string(sdk.EffectAccepted)), true
+	histories.Put(ctx, lost.Payload.TransferID, row)
+	return sdk.LostPaymentResult{SendsHeld: true}, nil
 }
 
 func recordStatus(ctx *sdk.Context, update sdk.EffectUpdate[transfer]) error {
@@ -51,6 +73,7 @@ func init() {
 		sdk.Command("send_transfer", sendTransfer, declared),
 		sdk.Query("get_history", getHistory, declared),
 		transfers.OnUpdate("record_status", settlement, recordStatus),
+		transfers.LostPaymentHandler("book_lost_transfer", bookLostTransfer, transferEntity.Declare("{payload.transfer_id}", histories.Declare())),
 	}})
 }
 

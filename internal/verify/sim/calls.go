@@ -66,7 +66,7 @@ func (c *callWorkload) startOrders(seed uint64) {
 }
 
 func (c *callWorkload) scheduleOperation() {
-	c.Schedule(c.drawDuration(maxOrderInterval), func() {
+	c.Schedule(c.nemesis.drawLoadInterval(maxOrderInterval), func() {
 		if c.workload.isStopped {
 			return
 		}

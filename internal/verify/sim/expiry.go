@@ -37,7 +37,8 @@ const (
 var calendarStart = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 func isExpirySeed(seed uint64) bool {
-	return firstExpirySeed <= seed && seed < expirySeedLimit && version.RowExpiry.AppliesAt(getUpgradePlan(seed).getOldestFaultedVersion())
+	return combinesFeature(seed, featureExpiry) ||
+		firstExpirySeed <= seed && seed < expirySeedLimit && version.RowExpiry.AppliesAt(getUpgradePlan(seed).getOldestFaultedVersion())
 }
 
 // expiringClaim names what may be submitted only once.

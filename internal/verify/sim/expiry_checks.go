@@ -120,13 +120,19 @@ func (e *expiryWorkload) verifySingleAcceptance() {
 	}
 }
 
+// getExpiryStatus requires that the claims module has a setting on partition.
+func (e *expiryWorkload) getExpiryStatus(partition int) *wire.ExpiryStatus {
+	statuses := e.getPartitionStatus(partition).Expiries
+	return statuses[slices.IndexFunc(statuses, func(status *wire.ExpiryStatus) bool { return status.Module == claimsModule })]
+}
+
 // expireClaims returns after two passes on each partition, of which the second finds the dependents that the first has deferred.
 func (e *expiryWorkload) expireClaims(floor time.Time) {
 	for range 2 {
 		for partition := range group.ID(e.cluster.Placement.PartitionCount) {
 			e.waitForSuccess(e.createSetting(partition, time.Minute, floor))
 			e.waitUntil("an expiry pass", func() bool {
-				status := e.getPartitionStatus(int(partition)).Expiries[0]
+				status := e.getExpiryStatus(int(partition))
 				e.require(status.FailedRowCount == 0, "expiry: the handler has failed on partition %d", partition)
 				return status.NextPassUnixNanos != 0
 			})
@@ -218,7 +224,7 @@ func (e *expiryWorkload) verifyHoldAfterKeyExpiry() {
 	}
 	var keyCount uint64
 	for partition := range e.cluster.Placement.PartitionCount {
-		keyCount += e.getPartitionStatus(partition).Expiries[0].ExpiredKeyCount
+		keyCount += e.getExpiryStatus(partition).ExpiredKeyCount
 	}
 	e.require(keyCount > 0, "expiry: no effect key has expired")
 

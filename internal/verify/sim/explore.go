@@ -39,7 +39,7 @@ func ListCounterNames() []string {
 	names = append(names, purchaseCounterNames...)
 	names = append(append(names, expiryCounterNames...), achCounterNames...)
 	names = append(names, indexCounterNames...)
-	names = append(names, jobCounterNames...)
+	names = append(append(names, jobCounterNames...), listCombinedSeedCounterNames()...)
 	for _, f := range faults {
 		names = append(names, faultCounterPrefix+f.name)
 	}

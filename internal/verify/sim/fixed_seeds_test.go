@@ -42,6 +42,7 @@ type seedRange struct {
 // listSeedRanges returns the ranges with the slowest seeds first, so that all workers end a round at about the same time.
 func listSeedRanges() []*seedRange {
 	return []*seedRange{
+		{firstSeed: firstCombinedSeed, interval: completeSeedInterval, minCount: 4, searchCount: 2, counterNames: append(listCombinedSeedCounterNames(), "replica.defer_execution")},
 		{firstSeed: firstRegionSeed, interval: 1, minCount: 3, searchCount: 3, counterNames: []string{counterRegionHealed, "replica.add_voter"}},
 		{firstSeed: firstRollbackIndexSeed, interval: 1, minCount: 2},
 		{firstSeed: firstCurrentIndexSeed, interval: 1, minCount: 2, searchCount: 2, counterNames: slices.Concat(indexCounterNames, indexStepNames)},

@@ -4,7 +4,9 @@ package sim
 // with other indexes. Package invariants compares each index with its table after every entry. This file checks what clients see.
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -40,7 +42,8 @@ const (
 var indexCounterNames = []string{counterCompleteScan, counterForbiddenScan}
 
 func isIndexSeed(seed uint64) bool {
-	return firstIndexSeed <= seed && seed < indexSeedLimit && version.SecondaryIndexes.AppliesAt(getUpgradePlan(seed).initialVersion)
+	return combinesFeature(seed, featureIndexes) ||
+		firstIndexSeed <= seed && seed < indexSeedLimit && version.SecondaryIndexes.AppliesAt(getUpgradePlan(seed).initialVersion)
 }
 
 type ticketAddress struct {
@@ -284,6 +287,8 @@ func (w *indexWorkload) recordPage(scan *ticketScan, response *wire.Response) bo
 	} else if scan.hasTenant && (scan.Index != "by_owner" || scan.Prefix != scan.Owner) {
 		expectedCode = "forbidden"
 		w.counts[counterForbiddenScan]++
+	} else if w.upgradePlan.timing == upgradeDuringFault && scan.hasPlainCursor() && response.Rejection.GetCode() == "invalid_cursor" {
+		return false
 	}
 	w.require(response.Rejection.GetCode() == expectedCode, "indexes: scan %+v ended with %v, expected the rejection %q", *scan, response.Rejection, expectedCode)
 	if expectedCode != "" {
@@ -301,6 +306,12 @@ func (w *indexWorkload) recordPage(scan *ticketScan, response *wire.Response) bo
 		w.verifyScan(scan, versionIndex)
 	}
 	return scan.Cursor != ""
+}
+
+// hasPlainCursor reports whether protocol 4 has issued the cursor, which the upgrade invalidates.
+func (s *ticketScan) hasPlainCursor() bool {
+	decoded, err := base64.RawURLEncoding.DecodeString(s.Cursor)
+	return err == nil && s.Prefix != "" && bytes.Contains(decoded, []byte(s.Prefix+"\x00"))
 }
 
 // isInRange reports whether the row at address, if it exists, has an entry in the range of scan whatever its revision.

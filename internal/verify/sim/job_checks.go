@@ -23,7 +23,6 @@ const (
 	counterLostChargePaid  = "outcome.lost_job_payment"
 )
 
-// jobCounterNames omits counterLostChargePaid, which too few seeds reach for the fixed ones to wait for it.
 var jobCounterNames = []string{counterJobRunFinished, counterJobRunCancelled, counterTenantJobRun}
 
 type chargePayment struct {

@@ -35,7 +35,8 @@ const (
 )
 
 func isJobSeed(seed uint64) bool {
-	return firstJobSeed <= seed && seed < jobSeedLimit && version.Jobs.AppliesAt(getUpgradePlan(seed).initialVersion)
+	return combinesFeature(seed, featureJobs) ||
+		firstJobSeed <= seed && seed < jobSeedLimit && version.Jobs.AppliesAt(getUpgradePlan(seed).initialVersion)
 }
 
 type jobWorkload struct {
@@ -43,7 +44,10 @@ type jobWorkload struct {
 	// codeHashes is empty in a seed without jobs. Its first version has none.
 	codeHashes [][]byte
 	// keys has each job that a client has tried to start.
-	keys              []placement.JobKey
+	keys []placement.JobKey
+	// payKey is the last recurring job.
+	payKey            placement.JobKey
+	loadEndTime       time.Duration
 	addedChargeCount  int
 	executedSendCount uint64
 }
@@ -94,10 +98,10 @@ func (j *jobWorkload) sendToAnyNode(request *wire.Request) {
 
 func (j *jobWorkload) startJobLoad() {
 	j.sendJobStart("pay")
-	endTime := j.GetElapsed() + jobLoadDuration
+	j.loadEndTime = j.GetElapsed() + jobLoadDuration
 	repeat := func(maxInterval time.Duration, action, laterAction func()) {
 		j.reference.scheduleRepeatedly(maxInterval, func() {
-			if j.GetElapsed() < endTime {
+			if j.GetElapsed() < j.loadEndTime {
 				action()
 			} else if laterAction != nil {
 				laterAction()
@@ -107,8 +111,35 @@ func (j *jobWorkload) startJobLoad() {
 	repeat(maxChargeInterval, j.sendChargeCommand, nil)
 	repeat(maxJobOperatorInterval, j.sendOperatorRequest, nil)
 	repeat(maxJobStartInterval, func() { j.sendJobStart(drawElement(j.random, "rank", "rank", "audit")) }, func() {
-		j.sendToAnyNode(j.createAction(wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, j.keys[0].String()))
+		j.cancelRecurringJobs()
 	})
+}
+
+// extendLoad keeps the jobs of a combined seed running through its loss of history. It returns once there can be unpaid charges.
+func (j *jobWorkload) extendLoad() {
+	if !combinesFeature(j.seed, featureJobs) {
+		return
+	}
+	for range billingAccountCount {
+		j.addTransientCharge(j.random.IntN(billingPayeeCount))
+	}
+	j.cancelRecurringJobs()
+	j.sendJobStart("pay")
+	j.loadEndTime = j.GetElapsed() + jobLoadDuration
+	j.runFor(maxChargeInterval)
+}
+
+func (j *jobWorkload) cancelRecurringJobs() {
+	for _, key := range j.keys {
+		if key.Name == "pay" {
+			j.sendToAnyNode(j.createAction(wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, key.String()))
+		}
+	}
+}
+
+func (j *jobWorkload) addTransientCharge(payee int) {
+	j.sendToAnyNode(j.createCharges(j.addedChargeCount%billingAccountCount, payee, fmt.Sprint("transient", j.addedChargeCount, "-"), 1, 7, 0))
+	j.addedChargeCount++
 }
 
 // sendChargeCommand never puts a transient charge twice: a deletion forgets its payment.
@@ -116,8 +147,7 @@ func (j *jobWorkload) sendChargeCommand() {
 	account, payee := j.random.IntN(billingAccountCount), j.random.IntN(billingPayeeCount)
 	switch j.random.IntN(5) {
 	case 0:
-		j.sendToAnyNode(j.createCharges(j.addedChargeCount%billingAccountCount, payee, fmt.Sprint("transient", j.addedChargeCount, "-"), 1, 7, 0))
-		j.addedChargeCount++
+		j.addTransientCharge(payee)
 	case 1:
 		number := max(j.addedChargeCount-1-j.random.IntN(6), 0)
 		j.sendToAnyNode(j.createRequest("delete_charge", `{"account_id":%q,"key":"transient%d-0"}`, formatBillingAccount(number%billingAccountCount), number))
@@ -131,6 +161,7 @@ func (j *jobWorkload) sendJobStart(name string) {
 	key := placement.JobKey{Module: billingModule, Name: name, ID: fmt.Sprint("job", len(j.keys))}
 	options := fmt.Sprintf(`"step":%d,"rows_per_second":%d`, drawElement(j.random, -50, 0, 50), drawElement(j.random, 15, 60, 10_000))
 	if name == "pay" {
+		j.payKey = key
 		options += fmt.Sprintf(`,"start_unix_seconds":%d,"interval_seconds":3`, j.GetUnixNanos()/int64(time.Second)+1)
 	} else if j.drawChance(0.3) {
 		key.Tenant = formatBillingPayee(j.random.IntN(billingPayeeCount))
@@ -156,7 +187,7 @@ func (j *jobWorkload) createRollback(codeHash []byte) *wire.Request {
 func (j *jobWorkload) sendOperatorRequest() {
 	key := drawElement(j.random, j.keys[max(len(j.keys)-2, 0):]...).String()
 	if j.drawChance(0.3) {
-		key = j.keys[0].String()
+		key = j.payKey.String()
 	}
 	switch j.random.IntN(10) {
 	case 0:

@@ -30,11 +30,16 @@ const (
 	maxEventDelay    = 2 * time.Second
 	achTickPeriod    = 50 * time.Millisecond
 	shortLookupAfter = 5 * time.Second
+	// A lost transfer is resubmitted after about resubmissionInterval others, so before, during or after its hold.
+	resubmissionInterval = 40
 	// shortReturnPeriod exceeds maxStatusDelay by more than any error of a trusted clock.
 	shortReturnPeriod = 15 * time.Second
 
 	counterPaymentReturned = "outcome.payment_returned_after_settlement"
 	counterPaymentFinal    = "outcome.payment_final"
+
+	counterLostTransferTracked  = "outcome.lost_payment_tracked"
+	counterLostTransferRepeated = "outcome.tracked_lost_payment_emitted_again"
 )
 
 var (
@@ -43,7 +48,8 @@ var (
 )
 
 func isACHSeed(seed uint64) bool {
-	return firstACHSeed <= seed && seed < achSeedLimit && version.TrackedPayments.AppliesAt(getUpgradePlan(seed).initialVersion)
+	return combinesFeature(seed, featureLaterPayments) ||
+		firstACHSeed <= seed && seed < achSeedLimit && version.TrackedPayments.AppliesAt(getUpgradePlan(seed).initialVersion)
 }
 
 // parseTransferID returns "" for the body of another effect.
@@ -62,6 +68,8 @@ type achTransfer struct {
 	status gatewaystub.Outcome
 	// key and keySpace are those of that send.
 	key, keySpace string
+	// staysPaid is true if the bank has accepted it, and will neither decline nor return it.
+	staysPaid bool
 	// receiptTime is 0 unless its command has had a receipt.
 	receiptTime time.Duration
 	// isOverruled is true if the operator has ended its look-ups, so that only an event reports its return.
@@ -80,12 +88,17 @@ type achWorkload struct {
 
 func (a *achWorkload) hasShortPeriods() bool { return a.seed/2%2 == 0 }
 
+func (a *achWorkload) hasLostPaymentHandler() bool { return isCombinedSeed(a.seed) }
+
 // deployTransfers precedes every backup.
 func (a *achWorkload) deployTransfers() {
 	example := a.module.examples[achModule]
 	manifest, deployed := example.schema.Manifest.CloneVT(), &compiledModule{artifact: example.artifact.CloneVT(), program: example.program}
 	if a.hasShortPeriods() {
 		manifest.Effects[0].LookupAfterNanos, manifest.Effects[0].ReturnPeriodNanos = int64(shortLookupAfter), int64(shortReturnPeriod)
+	}
+	if !a.hasLostPaymentHandler() {
+		manifest.Effects[0].LostPaymentHandler, manifest.Handlers = "", manifest.Handlers[:len(manifest.Handlers)-1]
 	}
 	deployed.artifact.Manifest = wire.Marshal(manifest)
 	a.waitForSuccess(a.createDeploymentOf(deployed))
@@ -103,21 +116,38 @@ func (a *achWorkload) createTransferCommand(handler string, transfer *achTransfe
 }
 
 func (a *achWorkload) scheduleTransfer() {
-	a.Schedule(a.drawDuration(maxACHInterval), func() {
+	a.Schedule(a.nemesis.drawLoadInterval(maxACHInterval), func() {
 		if a.workload.isStopped {
 			return
 		}
 		a.scheduleTransfer()
 		transfer := &achTransfer{id: fmt.Sprint(len(a.transfers))}
 		a.transfers = append(a.transfers, transfer)
-		command := a.createTransferCommand("send_transfer", transfer)
-		command.Id = a.generateID(0)
-		a.sendRequest(drawElement(a.random, a.machines...), wrapCommand(command), func(response *wire.Response) {
-			if response.Code == wire.Code_CODE_OK && response.Rejection == nil {
-				transfer.receiptTime = a.GetElapsed()
-			}
-		})
+		a.sendTransfer(transfer)
+		if a.hasLostPaymentHandler() {
+			a.resubmitTransfer()
+		}
 	})
+}
+
+func (a *achWorkload) sendTransfer(transfer *achTransfer) {
+	command := a.createTransferCommand("send_transfer", transfer)
+	command.Id = a.generateID(0)
+	a.sendRequest(drawElement(a.random, a.machines...), wrapCommand(command), func(response *wire.Response) {
+		if response.Code == wire.Code_CODE_OK && response.Rejection == nil {
+			transfer.receiptTime = a.GetElapsed()
+		}
+	})
+}
+
+// resubmitTransfer sometimes repeats, under a new command ID, a transfer that stays paid and that a rollback may have discarded.
+func (a *achWorkload) resubmitTransfer() {
+	lost := slices.DeleteFunc(slices.Clone(a.transfers), func(transfer *achTransfer) bool {
+		return !transfer.staysPaid || !a.nemesis.mayBeDiscarded(transfer.receiptTime, 0)
+	})
+	if a.drawChance(float64(len(lost)) / resubmissionInterval) {
+		a.sendTransfer(drawElement(a.random, lost...))
+	}
 }
 
 // runBankTick reads the sends that the bank has executed, and plans their later changes.
@@ -138,8 +168,10 @@ func (a *achWorkload) runBankTick() {
 		if transfer.status, a.transferByKey[call.Key] = call.Outcome, transfer; call.Outcome == gatewaystub.OutcomeAccepted {
 			applied, returned := gatewaystub.OutcomeApplied, gatewaystub.OutcomeReturned
 			a.scheduleEvent(call.Key, transfer, call.Outcome)
-			a.scheduleChanges(&call, transfer, drawElement(a.random,
-				[]gatewaystub.Outcome{applied}, []gatewaystub.Outcome{applied, returned}, []gatewaystub.Outcome{returned}, []gatewaystub.Outcome{gatewaystub.OutcomeDeclined}))
+			statuses := drawElement(a.random,
+				[]gatewaystub.Outcome{applied}, []gatewaystub.Outcome{applied, returned}, []gatewaystub.Outcome{returned}, []gatewaystub.Outcome{gatewaystub.OutcomeDeclined})
+			transfer.staysPaid = statuses[len(statuses)-1] == applied
+			a.scheduleChanges(&call, transfer, statuses)
 		}
 	}
 }
@@ -224,15 +256,21 @@ func (a *achWorkload) selectResolution(intent *wire.Intent) (_ wire.EffectAction
 	return wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, true
 }
 
-func (a *achWorkload) readStatuses(transfer *achTransfer) []string {
+// achHistory is the module's row of a transfer.
+type achHistory struct {
+	Statuses  []string
+	IsEmitted bool `json:"is_emitted"`
+	IsLost    bool `json:"is_lost"`
+}
+
+func (a *achWorkload) readHistory(transfer *achTransfer) (history achHistory) {
 	response := a.waitForSuccess(wrapQuery(a.createTransferCommand("get_history", transfer), false))
-	var history struct{ Statuses []string }
 	encoded, err := schema.DecodeToJSON(a.module.examples[achModule].schema.GetHandler("get_history").Result, response.Result)
 	if err == nil {
 		err = json.Unmarshal(encoded, &history)
 	}
 	a.require(err == nil, "decode the history of transfer %s: %v", transfer.id, err)
-	return history.Statuses
+	return history
 }
 
 // isInAgreement reports whether a module's last status is the last that it can learn of transfer.
@@ -268,27 +306,38 @@ func (a *achWorkload) mayLackRow(transfer *achTransfer) bool {
 	return (transfer.receiptTime == 0 || a.nemesis.mayBeDiscarded(transfer.receiptTime, clientTimeout)) && (transfer.status == "" || a.mayHaveLostOutputs())
 }
 
+func (a *achWorkload) isReportedAsLost(transfer *achTransfer) bool {
+	return slices.ContainsFunc(a.verifier.listLostPayments(), func(lost *wire.LostPayment) bool { return lost.Key == transfer.key })
+}
+
 // verifyTransfers requires that every transfer that the history must have kept comes to the bank's status, by valid steps.
 func (a *achWorkload) verifyTransfers() {
 	a.waitUntil("the bank's changes", func() bool { return a.changeCount == 0 })
 	for _, transfer := range a.transfers {
-		var statuses []string
+		var row achHistory
 		isAwaitingReview := false
 		a.waitUntil(fmt.Sprintf("transfer %s to become %q", transfer.id, transfer.status), func() bool {
-			if statuses = a.readStatuses(transfer); len(statuses) == 0 || a.isInAgreement(transfer, statuses[len(statuses)-1]) {
+			if row = a.readHistory(transfer); len(row.Statuses) == 0 || a.isInAgreement(transfer, row.Statuses[len(row.Statuses)-1]) {
 				return true
 			}
-			a.logger.Debug("transfer", "id", transfer.id, "statuses", statuses)
+			a.logger.Debug("transfer", "id", transfer.id, "statuses", row.Statuses)
 			a.operator.waitForRecovery()
 			isAwaitingReview = a.isAwaitingReview(transfer)
 			return isAwaitingReview
 		})
-		history := strings.Join(statuses, " ")
+		history := strings.Join(row.Statuses, " ")
 		if transfer.isOverruled {
 			history = strings.Replace(history, "final returned", "returned", 1)
 		}
 		a.require(history == "" && a.mayLackRow(transfer) || validHistory.MatchString(history) || history == "pending accepted" && isAwaitingReview,
 			"P3: transfer %s has had the statuses %q", transfer.id, history)
+		a.require(history != "" || !transfer.staysPaid || !a.hasLostPaymentHandler() && a.isReportedAsLost(transfer),
+			"P3: transfer %s was paid and lost, but neither its module nor an operator is told", transfer.id)
+		if row.IsLost {
+			if a.counts[counterLostTransferTracked]++; row.IsEmitted {
+				a.counts[counterLostTransferRepeated]++
+			}
+		}
 		if strings.HasSuffix(history, "applied returned") {
 			a.counts[counterPaymentReturned]++
 		} else if strings.HasSuffix(history, "final") {

@@ -187,7 +187,7 @@ func (m *machine) startProcess() {
 	}
 	store, err := storage.Open(storage.Options{
 		Disk: m.disk, Runtime: process, Logger: logger, OnFault: reportFault, Limits: storage.GetSmallLimits(),
-		RestartMarker: restartmarker.Open(m.markerRegion, m.id.String()),
+		RestartMarker: restartmarker.Open(m.markerRegion, m.id.String()), IsEntryMemoryFull: m.isEntryMemoryFull,
 	})
 	if err == nil {
 		m.verifyStateHashes()
@@ -198,7 +198,7 @@ func (m *machine) startProcess() {
 			GatewayClient: m.createGatewayClient(),
 			Create:        !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
-			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: m.wrapOutbox, OnEntry: m.verifyInvariants,
+			SnapshotChunkBytes: s.replicationLimits.chunkBytes, Archive: s.archive.newClient(), WrapOutbox: m.wrapOutbox, OnEntry: m.verifyInvariants,
 			Backups: s.getBackupLocation(),
 			Workers: serialWorkers(m.id % 2 * 2), ReadCPUShares: m.readCPUShares, ReadDiskUsage: m.readDiskUsage, LoadSettleCount: loadSettleCount,
 		})

@@ -27,6 +27,8 @@ type nemesis struct {
 	// activeCount counts the faults that have not been repaired.
 	activeCount int
 	stallRate   float64
+	// faultEndTime is the planned end of the last period of faults.
+	faultEndTime time.Duration
 	// loopToStall, if set, has its next task delayed by up to maxFaultDuration.
 	loopToStall          loopKey
 	repeatsEffectResults bool
@@ -125,7 +127,8 @@ func (n *nemesis) drawTaskDelay(process *simloop.Process, loopName string) time.
 }
 
 func (n *nemesis) injectFaultsFor(duration time.Duration) {
-	for deadline := n.GetElapsed() + duration; n.GetElapsed() < deadline; {
+	n.faultEndTime = n.GetElapsed() + duration
+	for deadline := n.faultEndTime; n.GetElapsed() < deadline; {
 		for _, m := range n.machines {
 			if m.updateDamage(); m.damage == damageNone && !m.isCorrupt && n.drawChance(0.2) {
 				m.backups = append(m.backups, m.disk.Clone())
@@ -188,6 +191,7 @@ func (n *nemesis) beginDamage(m *machine, kind damage) bool {
 // rollBackAllDisks injects faults before the copies, between them and their installation, and afterwards.
 func (n *nemesis) rollBackAllDisks() {
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
+	n.jobs.extendLoad()
 	n.waitUntil("damaged disks to catch up", func() bool {
 		return !slices.ContainsFunc(n.machines, func(m *machine) bool {
 			m.updateDamage()
@@ -205,6 +209,7 @@ func (n *nemesis) rollBackAllDisks() {
 			n.runFor(n.drawDuration(drawElement(n.random, 5*time.Millisecond, time.Second)))
 		}
 	}
+	n.payBeforeLoss()
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
 	// A survivor keeps its disk and returns late, with history that the others have discarded.
 	var survivor *machine

@@ -59,6 +59,7 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 		s.verifier.verifyAttemptNumbers(message.Payload)
 	}
 	m.verifyReleasedMessage(message)
+	m.countLargeAppend(message)
 	s.regions.verifyCommit(m.id, message)
 	transitDelay, isLost := s.regions.drawTransit(m.id, to)
 	links, receiver := &s.links, s.machines[to-1]

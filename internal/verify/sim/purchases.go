@@ -39,7 +39,8 @@ const (
 var purchaseCounterNames = []string{counterPurchaseExpired, counterPurchaseAwaited, counterEarlierTimerWaits}
 
 func isPurchaseSeed(seed uint64) bool {
-	return firstPurchaseSeed <= seed && seed < purchaseSeedLimit && version.CheckedExpiry.AppliesAt(getUpgradePlan(seed).initialVersion)
+	return combinesFeature(seed, featurePurchases) ||
+		firstPurchaseSeed <= seed && seed < purchaseSeedLimit && version.CheckedExpiry.AppliesAt(getUpgradePlan(seed).initialVersion)
 }
 
 type purchase struct {

@@ -82,7 +82,7 @@ func (r *referenceWorkload) startReferenceLoad() {
 }
 
 func (r *referenceWorkload) scheduleRepeatedly(maxInterval time.Duration, action func()) {
-	r.Schedule(r.drawDuration(maxInterval), func() {
+	r.Schedule(r.nemesis.drawLoadInterval(maxInterval), func() {
 		if !r.workload.isStopped {
 			r.scheduleRepeatedly(maxInterval, action)
 			action()

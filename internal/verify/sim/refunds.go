@@ -44,7 +44,7 @@ func parseRefund(body []byte) *refundBody {
 }
 
 func (c *callWorkload) scheduleRefund() {
-	c.Schedule(c.drawDuration(maxRefundInterval), func() {
+	c.Schedule(c.nemesis.drawLoadInterval(maxRefundInterval), func() {
 		if !c.workload.isStopped {
 			c.scheduleRefund()
 			c.sendRefund()

@@ -30,7 +30,7 @@ const (
 var regionRoundTrips = [...]time.Duration{25 * time.Millisecond, 45 * time.Millisecond, 65 * time.Millisecond}
 
 func isRegionSeed(seed uint64) bool {
-	return seed >= firstRegionSeed && (seed-firstRegionSeed)/seedBlockSize%regionBlockInterval == 0
+	return combinesFeature(seed, featureRegions) || seed >= firstRegionSeed && (seed-firstRegionSeed)/seedBlockSize%regionBlockInterval == 0
 }
 
 // regions is nil in a cluster without them.

@@ -121,7 +121,9 @@ func (o *operator) retryBackup(store *blobstore.Store, options backup.CreateOpti
 // restoreAllDisks injects faults before the backup, during it, until the loss of the cluster, and afterwards.
 func (n *nemesis) restoreAllDisks() {
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
+	n.jobs.extendLoad()
 	stored := n.createLastBackup()
+	n.payBeforeLoss()
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
 	original := n.loseAndRestoreCluster(stored)
 	if n.hasProcedures && n.drawChance(0.8) {

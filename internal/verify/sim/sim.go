@@ -43,6 +43,9 @@ const (
 
 // GetMode returns the mode of seed.
 func GetMode(seed uint64) Mode {
+	if isCombinedSeed(seed) {
+		return getCombination(seed).mode
+	}
 	if seed >= firstRestoreSeed && seed%restoreSeedInterval == 0 {
 		return ModeRestore
 	}
@@ -83,7 +86,8 @@ type simulation struct {
 	// keepsOldestProtocol is true if the faults begin under protocol 1.
 	keepsOldestProtocol bool
 	// hasProcedures adds operators' commands, resubmissions and second restores.
-	hasProcedures bool
+	hasProcedures     bool
+	replicationLimits replicationLimits
 
 	cluster  *config.Cluster
 	keys     *audittest.Keys
@@ -119,6 +123,7 @@ func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation
 		Scheduler: scheduler, seed: seed, random: scheduler.GetRandom(), mode: GetMode(seed), module: module,
 		digest: fnv.New64a(), counts: map[string]uint64{}, gateway: simgateway.New(scheduler),
 		upgradePlan: getUpgradePlan(seed), keepsOldestProtocol: hasFaultsAtOldestProtocol(seed), hasProcedures: isProcedureSeed(seed),
+		replicationLimits: getReplicationLimits(seed),
 	}
 	s.nemesis, s.operator = &nemesis{simulation: s}, &operator{simulation: s}
 	s.workload, s.transfers = &workload{simulation: s}, &transferWorkload{simulation: s}
@@ -209,6 +214,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s.archive.locations.waitForRepair()
 	s.regions.waitForSpread()
 	s.verifier.verifyPromises()
+	s.countCombinations()
 	return result
 }
 

@@ -54,7 +54,7 @@ func (t *transferWorkload) startTransfers() {
 }
 
 func (t *transferWorkload) scheduleTransferOperation() {
-	t.Schedule(t.drawDuration(maxTransferInterval), func() {
+	t.Schedule(t.nemesis.drawLoadInterval(maxTransferInterval), func() {
 		if t.workload.isStopped {
 			return
 		}

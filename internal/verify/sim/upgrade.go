@@ -33,6 +33,10 @@ type upgradePlan struct {
 
 func getUpgradePlan(seed uint64) upgradePlan {
 	switch remainder := seed % upgradeSeedInterval; {
+	case getCombination(seed).hasUpgrade:
+		return upgradePlan{version.Fourth, upgradeDuringFault}
+	case isCombinedSeed(seed):
+		return upgradePlan{version.Supported.Newest, upgradeNever}
 	case remainder == 6 && seed%2 == 1:
 		return upgradePlan{version.First, upgradeNever}
 	case remainder == 6:

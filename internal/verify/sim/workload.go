@@ -143,13 +143,17 @@ func (w *workload) createEntities() {
 }
 
 func (w *workload) startClients() {
-	for range clientCount {
+	count := clientCount
+	if isCombinedSeed(w.seed) {
+		count = combinedClientCount
+	}
+	for range count {
 		w.scheduleOperation(&client{positions: w.setupClient.positions})
 	}
 }
 
 func (w *workload) scheduleOperation(c *client) {
-	w.Schedule(w.drawDuration(maxThinkTime), func() {
+	w.Schedule(w.nemesis.drawLoadInterval(maxThinkTime), func() {
 		if !w.isStopped {
 			w.startOperation(c)
 		}
