@@ -96,6 +96,9 @@ func (e *expiryWorkload) verifyExpiry() {
 		return
 	}
 	e.verifySingleAcceptance()
+	if isCombinedSeed(e.seed) {
+		e.emitExpiringKey()
+	}
 	e.expireClaims(calendarStart.AddDate(0, 0, calendarDayCount+4))
 	for provider := range expiringProviderCount {
 		e.verifyProvider(provider)
@@ -103,6 +106,17 @@ func (e *expiryWorkload) verifyExpiry() {
 	if e.seed%keyExpirySeedInterval == 0 {
 		e.verifyHoldAfterKeyExpiry()
 	}
+}
+
+// emitExpiringKey pays one claim under a floor and protocol 5. A loss of history may have discarded all other such claims.
+func (e *expiryWorkload) emitExpiringKey() {
+	for partition := range group.ID(e.cluster.Placement.PartitionCount) {
+		e.waitForSuccess(e.createSetting(partition, time.Minute, e.getCalendarDay(0)))
+	}
+	e.runCommand("submit_claim", fmt.Sprintf(
+		`{"provider_id":%q,"member_id":%q,"claim_id":"last","service_date":%q,"lines":[{"procedure_code":"TEST","billed_cents":1000}]}`,
+		formatExpiringProvider(unreissuedProvider+1), formatExpiringMember(0), e.getCalendarDay(2).Format(time.DateOnly)))
+	e.operator.waitForRecovery()
 }
 
 func (e *expiryWorkload) verifySingleAcceptance() {

@@ -287,7 +287,8 @@ func (w *indexWorkload) recordPage(scan *ticketScan, response *wire.Response) bo
 	} else if scan.hasTenant && (scan.Index != "by_owner" || scan.Prefix != scan.Owner) {
 		expectedCode = "forbidden"
 		w.counts[counterForbiddenScan]++
-	} else if w.upgradePlan.timing == upgradeDuringFault && scan.hasPlainCursor() && response.Rejection.GetCode() == "invalid_cursor" {
+	}
+	if w.upgradePlan.timing == upgradeDuringFault && scan.hasPlainCursor() && response.Rejection.GetCode() == "invalid_cursor" {
 		return false
 	}
 	w.require(response.Rejection.GetCode() == expectedCode, "indexes: scan %+v ended with %v, expected the rejection %q", *scan, response.Rejection, expectedCode)

@@ -235,6 +235,9 @@ func (n *nemesis) rollBackAllDisks() {
 	record.restoreTime = n.GetElapsed()
 	n.recordRollback(record)
 	n.operator.expectHaltsBehindArchive()
+	if getCombination(n.seed).hasUpgrade {
+		n.operator.startUpgrade() // The copies may precede the first upgrade.
+	}
 	n.runFor(n.drawDuration(maxFaultDuration))
 	if survivor != nil {
 		n.runFor(maxFaultDuration / 2)
