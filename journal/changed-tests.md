@@ -1048,17 +1048,19 @@ The simulator still defers no entry. With an overlay that reported a quarter of 
 Their bodies are unchanged, and each runs on one goroutine. No second model has read this change.
 The first takes 13 s even so: its stack shows a checkpoint that undoes all uncommitted entries, apparently after each entry. Whether a real partition with 16 MiB of uncommitted writes does the same was not measured.
 
-## Written dependents and declared updates
+## Written dependents, declared updates and cache misses
 
-## Memory and admission of a node
+A model that wrote none of these changes read them.
 
-No second model has read these changes.
-
-| Change | Reason |
-|---|---|
-| Four tests in `dependent_expiry_test.go`, and `TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished`, raise the floor above the dependent's write | The write alone now keeps the row, which would hide the owner check and the awaited payment. |
-| The tests in `result_update_test.go` run at protocol 4 | Only there does an update replace its callback. |
-| `TestBuildFindsADifferenceThatNeedsAComputedValue` is deleted, and the simulator has no step `core.run_declared_update` | The cluster no longer books such a difference, and no seed runs protocol 4. |
+| Change | Reason | Verdict |
+|---|---|---|
+| Four tests in `dependent_expiry_test.go`, and `TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished`, raise the floor above the dependent's write | The write alone now keeps the row, which would hide the owner check and the awaited payment. | As strict. Without the check of the write count, the lock, the owner's row or the payment, its test still fails. |
+| The tests in `result_update_test.go` run at protocol 4 | Only there does an update replace its callback. | **Weaker:** no test bounded the allocations of a result under protocol 5. `TestOrdinaryCommandAllocatesNothing` now does, with the same limit and the real callback. |
+| `TestBuildFindsADifferenceThatNeedsAComputedValue` is deleted, and the simulator has no step `core.run_declared_update` | The cluster no longer books such a difference, and no seed runs protocol 4. | Right for protocol 5. The upgrade's table names the fault of protocol 4. |
+| The expected failures of work without a caller and of a loop over a large input are ordinary tests | Both are fixed. | As strict. The first [covered no call](bugs/finalization_ends_old_timer.md). |
+| The expected failures of a dependent and of package state have narrower cases | Their earlier cases are ordinary tests. | As strict. |
+| `CountMarkedCards` and the rewriter's tests read only the card table | The line table follows it. | As strict. |
+| `TestOutputIsStable` in `sandbox/rewrite` has a new hash, without a new sandbox version | Loads mark the line table, which changes no fuel and no guest memory. | Right. The reader [changed the mark](bugs/sequential_scan_counts_as_misses.md), and so the hash, again. No second model has read that. |
 
 ## A cold start that waits for the archive
 
@@ -1074,7 +1076,12 @@ No second model has read these changes.
 | The checker's `restartOriginal` requires a leader that does not serve in every partition, instead of service | An original that has a cold start without the archive no longer serves. It still begins later epochs, and must still stop once the archive returns. |
 | `TestCutOffNodeStopsAcceptingARevokedToken` also removes the archive | The isolated node now [reads the revocation there](bugs/revoked_token_after_split.md), and answered 401 instead of 503. Without the archive, only the lease can stop it, as before. |
 
+## Memory and admission of a node
+
+No second model has read these changes.
+
+| Change | Reason |
+|---|---|
 | `TestLargeSegmentsWaitForTheMemoryOfEarlierWrites` is deleted | Its semaphore is gone. The queue of unwritten segments has the same 64 MiB for every write, and `TestLeadersOfANodeShareABudgetForUnwrittenSegments` covers it. |
 | `flow`'s model passes the request to `RecordAnswer` | The signature has changed. All its requests have one caller, as before. |
 | `countReceipts`, `TestHeldRequestsAreBounded` and `TestUnfinishedQueriesAreBoundedForATenantAndForTheNode` | Each has one more assertion. |
-| `TestOutputIsStable` in `sandbox/rewrite` has a new hash, without a new sandbox version | Loads mark the line table, which changes no fuel and no guest memory. The tests of released fixtures replay with it. |

@@ -20,6 +20,8 @@ Only the owner's expiry handler names its dependents. It runs below the floor, a
 | A write removes the mark, as for an unchecked dependent | Every appeal that is closed after its claim has expired stays for good. |
 | Wait until every owner that existed at the write is gone | It needs all partitions, and one kept or far-dated row keeps all such appeals for good. |
 | Run the expiry handler at each write of an owner, and index its dependents | One more run and a transaction for every claim, and the handler keeps an unpaid claim without naming any. |
+| Record the dated rows that the dependent's run also writes, as its possible owners | The owner may be written by another command, as in the test, or before a send that writes the dependent. |
+| While a written mark exists, offer every row above the floor to its handler, only for the names | A handler run for each row of the module, on all partitions. It would close the owner that is dated ahead, but not the kept one. |
 
 **Remedy.** A dependent whose key has its owner's entity ID and key can have no other owner. The manual says so.
 

@@ -52,6 +52,12 @@ func (s *freezableStore) Set(key, value []byte) {
 	}
 }
 
+func (s *freezableStore) Delete(key []byte) {
+	if s.frozenValues == nil {
+		s.Store.Delete(key)
+	}
+}
+
 // It is not parallel, since the count covers the whole process. The race detector makes pools drop their objects.
 func TestOrdinaryCommandAllocatesNothing(t *testing.T) {
 	const memberCount, claimCount, unixNanos = 50, 50, 1_800_000_000 * int64(time.Second)
@@ -130,4 +136,21 @@ func TestOrdinaryCommandAllocatesNothing(t *testing.T) {
 	require.NotEmpty(t, machine.GetOutboxes().ListOutboxes(), "the claims emit payouts")
 	// The audit tree allocates the entry's root, and the keys of its leaves and of an inner node.
 	require.LessOrEqual(t, testing.AllocsPerRun(100, func() { applyEntry(data) }), 3.0)
+
+	store.frozenValues = nil
+	applyEntry(data)
+	store.freezeValues()
+	var results []*wire.EffectResult
+	machine.GetOutboxes().ScanIntents(machine.GetOutboxes().ListOutboxes()[0].Gateway, true, 0, func(intent *wire.Intent) bool {
+		results = append(results, &wire.EffectResult{
+			Gateway: intent.Gateway, Sequence: intent.Sequence, Key: intent.Key, Outcome: wire.EffectOutcome_EFFECT_OUTCOME_APPLIED,
+		})
+		return true
+	})
+	encoded, resultCount := wire.EncodeResultBatch(results)
+	entry.Items = []*corepb.Item{{Operation: &corepb.Item_EffectResults{EffectResults: encoded}}}
+	data = wire.Marshal(entry)
+	allocationCount := testing.AllocsPerRun(50, func() { applyEntry(data) })
+	require.EqualValues(t, 51*resultCount, machine.GetOutboxes().ListOutboxes()[0].AppliedCount)
+	require.Less(t, allocationCount, float64(resultCount), "an entry has a few allocations, and a result with its callback none")
 }
