@@ -20,7 +20,9 @@ import (
 // stateChecker runs random operations on a State and on a model. It has enough
 // keys to fill filters, to resize and evict caches, and to reuse buffer memory.
 type stateChecker struct {
-	state *State
+	// afterStep, if set, runs after each execution or commit of executeEntries.
+	afterStep func()
+	state     *State
 	// uncommitted holds the model before each uncommitted entry.
 	uncommitted []*kvtest.Store
 	expected    *kvtest.Store
@@ -73,6 +75,9 @@ func (c *stateChecker) executeEntries(t require.TestingT, stepCount int) {
 			c.uncommitted = c.uncommitted[1:]
 			overlay.CommitEntry()
 			c.finishEntry()
+		}
+		if c.afterStep != nil {
+			c.afterStep()
 		}
 		if len(c.uncommitted) > 0 {
 			key, end := c.makeKey(), c.makeKey()
@@ -237,6 +242,32 @@ func TestManyKeysMatchModel(t *testing.T) {
 			c.checkAllRows(t)
 		}
 	})
+}
+
+// The tasks of a shortage flush memtables and begin checkpoints between two entries, also while others are uncommitted.
+func TestManyKeysMatchModelInAShortage(t *testing.T) {
+	shortageCount := 0
+	for seed := range uint64(12) {
+		f, c := newSimulatedFixture(t, seed), newStateChecker(rand.New(rand.NewPCG(seed, 0)), 64<<(seed%6))
+		f.limits.ReadCacheBytes, f.limits.DirtyBytes, f.limits.NodeDirtyBytes = 64<<10, 1<<20, 16<<10
+		f.limits.DirtyInterval, f.limits.Segments.MaintenanceBytes = time.Hour, 1<<20
+		c.afterStep = func() {
+			if f.store.LimitRowCache(int64(c.random.IntN(2)) << 30); f.store.rowBudget.HasShortage() {
+				shortageCount++
+			}
+			f.scheduler.RunFor(time.Duration(c.random.IntN(3)) * maintenanceInterval)
+		}
+		c.state = f.openStreamState(true)
+		for range 3 {
+			c.executeEntries(t, 30)
+			c.checkAllRows(t)
+			f.losePower()
+			c.state = f.openStreamState(true)
+			c.expected = c.history[c.state.GetApplied().Index].Clone()
+			c.checkAllRows(t)
+		}
+	}
+	require.Positive(t, shortageCount)
 }
 
 // With real loops, batches are written and filters are replaced while entries are applied.
