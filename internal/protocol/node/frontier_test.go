@@ -23,6 +23,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // archivedCluster has an archive that accepts segments, and stores nothing.
@@ -30,6 +31,8 @@ type archivedCluster struct {
 	*testCluster
 	isFailing    func(group.NodeID) bool
 	keepsMarkers bool
+	// addedLatency lengthens each task of the archive.
+	addedLatency time.Duration
 }
 
 type archiveClient struct {
@@ -56,7 +59,7 @@ func (c *archivedCluster) startWithArchive(t *testing.T, cluster *config.Cluster
 		return &checkpoint.Archive{
 			Client: archiveClient{cluster: c, nodeID: m.id}, LocalLeafCount: 1000, MaxBacklogBytes: 1 << 30,
 			RunTask: func(_ time.Duration, task func(context.Context)) {
-				c.scheduler.Schedule(time.Millisecond, func() { task(t.Context()) })
+				c.scheduler.Schedule(time.Millisecond+c.addedLatency, func() { task(t.Context()) })
 			},
 		}
 	}
@@ -148,6 +151,26 @@ func TestLeaderHandsOverOnlyIfAnotherReplicaReachesTheArchive(t *testing.T) {
 
 	c.isFailing = nil
 	c.waitUntil(func() bool { return c.machines[3].GetLeader(0) == 1 })
+}
+
+func TestArchiveThatIsEquallySlowForAllNodesMovesNoLeader(t *testing.T) {
+	checkLeader := func(addedLatency time.Duration) error {
+		c := &archivedCluster{}
+		c.startWithArchive(t, newClusterConfig())
+		c.deployModule()
+		c.scheduler.RunFor(10 * time.Second)
+		c.addedLatency = addedLatency
+		for index := range 2 {
+			c.machines[1].requireSuccess(c.newCommand())
+			// The leaders' first writes may show the latency.
+			if c.scheduler.RunUntil(20*time.Second, func() bool { return index == 1 && c.machines[3].GetLeader(0) != 1 }) {
+				return fmt.Errorf("the leader has moved, although the writes of all nodes take %v", addedLatency)
+			}
+		}
+		return nil
+	}
+	require.NoError(t, checkLeader(checkpoint.StallTimeout/2))
+	knownbug.ExpectFailure(t, "slow_archive_moves_leaders", func() error { return checkLeader(checkpoint.StallTimeout + 2*time.Second) })
 }
 
 func TestRestartOfAllNodesKeepsThePositionOfAPartitionWithoutReplicas(t *testing.T) {
