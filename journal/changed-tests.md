@@ -1076,12 +1076,14 @@ No second model has read these changes.
 | The checker's `restartOriginal` requires a leader that does not serve in every partition, instead of service | An original that has a cold start without the archive no longer serves. It still begins later epochs, and must still stop once the archive returns. |
 | `TestCutOffNodeStopsAcceptingARevokedToken` also removes the archive | The isolated node now [reads the revocation there](bugs/revoked_token_after_split.md), and answered 401 instead of 503. Without the archive, only the lease can stop it, as before. |
 
-## Memory and admission of a node
+## Memory, admission and narrow links
 
-No second model has read these changes.
+A model that wrote none of these changes read them.
 
-| Change | Reason |
-|---|---|
-| `TestLargeSegmentsWaitForTheMemoryOfEarlierWrites` is deleted | Its semaphore is gone. The queue of unwritten segments has the same 64 MiB for every write, and `TestLeadersOfANodeShareABudgetForUnwrittenSegments` covers it. |
-| `flow`'s model passes the request to `RecordAnswer` | The signature has changed. All its requests have one caller, as before. |
-| `countReceipts`, `TestHeldRequestsAreBounded` and `TestUnfinishedQueriesAreBoundedForATenantAndForTheNode` | Each has one more assertion. |
+| Change | Reason | Verdict |
+|---|---|---|
+| `TestLargeSegmentsWaitForTheMemoryOfEarlierWrites` is deleted | Its semaphore is gone. The queue of unwritten segments has the same 64 MiB for every write, and `TestLeadersOfANodeShareABudgetForUnwrittenSegments` covers it. | **Less strict.** No test had a segment above the budget, or a small one that passes the queue. `TestOnlySmallSegmentsAreWrittenBesideOneAboveTheBudget` has both. |
+| That test of the budget is an ordinary one | The bug is fixed. | Stricter: half the bytes, and every leader must get its exact segment written. |
+| The models of `flow` and of the client pass the request to `RecordAnswer`, and two tests call `newNodeArchive` | The signatures have changed. All the requests have one caller, as before. | As strict. |
+| `countReceipts`, `TestHeldRequestsAreBounded` and `TestUnfinishedQueriesAreBoundedForATenantAndForTheNode` | Each has one more assertion. | Stricter. |
+| The two expected failures of `narrow_link_test.go` are ordinary tests | The bugs are fixed. | As strict, with the same loads. The burst is watched for 15 s instead of 5. |
