@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -89,12 +90,22 @@ type EffectFilter struct {
 	Limit int
 }
 
-// ListEffects returns intents in the order of their sequence numbers.
+// ErrOutcomeAwaited accompanies a valid page of pending intents. The intents that it may lack will have greater sequence numbers.
+var ErrOutcomeAwaited = errors.New("the partition awaits the outcome of a cross-partition command, which may add intents")
+
+// ListEffects returns intents in the order of their sequence numbers. The pending ones include those of every earlier
+// receipt, unless the error is ErrOutcomeAwaited.
 func (c *Client) ListEffects(ctx context.Context, filter EffectFilter) ([]Intent, error) {
 	path := fmt.Sprintf("/v1/partitions/%d/effects?gateway=%s&pending=%t&first_sequence=%d&limit=%d",
 		filter.Partition, url.QueryEscape(filter.Gateway), filter.Pending, filter.FirstSequence, filter.Limit)
-	var list struct{ Intents []Intent }
+	var list struct {
+		Intents       []Intent
+		AwaitsOutcome bool `json:"awaits_outcome"`
+	}
 	err := c.callHTTP(ctx, httpCall{method: http.MethodGet, path: path}, &list)
+	if err == nil && list.AwaitsOutcome {
+		err = ErrOutcomeAwaited
+	}
 	return list.Intents, err
 }
 

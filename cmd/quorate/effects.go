@@ -70,7 +70,7 @@ func (f *outboxFlags) useOutboxes(ctx context.Context, action func(*outboxSelect
 	})
 }
 
-// iterateIntents yields an error for each partition that does not answer, and continues with the next.
+// iterateIntents yields an error for each partition that does not answer or whose list may be incomplete, and continues with the next.
 func (s *outboxSelection) iterateIntents(ctx context.Context, pending bool) iter.Seq2[client.Intent, error] {
 	return func(yield func(client.Intent, error) bool) {
 		// status is fetched after the first failure, so that one timeout covers all partitions that are down.
@@ -80,11 +80,14 @@ func (s *outboxSelection) iterateIntents(ctx context.Context, pending bool) iter
 			if status != nil && status.Partitions[partition.ID].Error != "" {
 				err = errors.New(status.Partitions[partition.ID].Error)
 			}
-			filter := client.EffectFilter{Partition: partition.ID, Pending: pending, Limit: effectPageSize}
+			filter, awaitsOutcome := client.EffectFilter{Partition: partition.ID, Pending: pending, Limit: effectPageSize}, false
 			for gateways := s.listOutboxGateways(partition); len(gateways) > 0 && err == nil; {
 				var intents []client.Intent
 				filter.Gateway = gateways[0]
-				if intents, err = s.client.ListEffects(ctx, filter); err != nil {
+				if intents, err = s.client.ListEffects(ctx, filter); errors.Is(err, client.ErrOutcomeAwaited) {
+					// An outcome that arrives before a gateway's last page has its intents in a later page.
+					awaitsOutcome, err = awaitsOutcome || len(intents) == 0, nil
+				} else if err != nil {
 					status, _ = s.client.GetStatus(ctx)
 				}
 				if len(intents) == 0 {
@@ -97,7 +100,12 @@ func (s *outboxSelection) iterateIntents(ctx context.Context, pending bool) iter
 					filter.FirstSequence = intent.Sequence + 1
 				}
 			}
-			if err != nil && !yield(client.Intent{}, fmt.Errorf("the effects of partition %d are unknown: %w", partition.ID, err)) {
+			if err != nil {
+				err = fmt.Errorf("the effects of partition %d are unknown: %w", partition.ID, err)
+			} else if awaitsOutcome {
+				err = fmt.Errorf("the list of partition %d may be incomplete: %w; 'quorate status' shows its locks", partition.ID, client.ErrOutcomeAwaited)
+			}
+			if err != nil && !yield(client.Intent{}, err) {
 				return
 			}
 		}

@@ -1767,10 +1767,12 @@ func (x *ListEffectsRequest) GetFirstPaymentKey() string {
 }
 
 type EffectList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Intents       []*Intent              `protobuf:"bytes,1,rep,name=intents,proto3" json:"intents,omitempty"`
-	Page          *MatchingPage          `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"`
-	Payments      []*TrackedPayment      `protobuf:"bytes,40,rep,name=payments,proto3" json:"payments,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Intents  []*Intent              `protobuf:"bytes,1,rep,name=intents,proto3" json:"intents,omitempty"`
+	Page     *MatchingPage          `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"`
+	Payments []*TrackedPayment      `protobuf:"bytes,40,rep,name=payments,proto3" json:"payments,omitempty"`
+	// For pending intents: the partition lacks the outcome of an earlier cross-partition command, which may add intents.
+	AwaitsOutcome bool `protobuf:"varint,50,opt,name=awaits_outcome,json=awaitsOutcome,proto3" json:"awaits_outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1824,6 +1826,13 @@ func (x *EffectList) GetPayments() []*TrackedPayment {
 		return x.Payments
 	}
 	return nil
+}
+
+func (x *EffectList) GetAwaitsOutcome() bool {
+	if x != nil {
+		return x.AwaitsOutcome
+	}
+	return false
 }
 
 var File_internal_contract_wire_effect_proto protoreflect.FileDescriptor
@@ -1967,12 +1976,13 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12,\n" +
 	"\x04scan\x18\x1e \x01(\v2\x18.quorate.v1.MatchingScanR\x04scan\x12/\n" +
 	"\x11first_payment_key\x18( \x01(\tH\x00R\x0ffirstPaymentKey\x88\x01\x01B\x14\n" +
-	"\x12_first_payment_key\"\xa0\x01\n" +
+	"\x12_first_payment_key\"\xc7\x01\n" +
 	"\n" +
 	"EffectList\x12,\n" +
 	"\aintents\x18\x01 \x03(\v2\x12.quorate.v1.IntentR\aintents\x12,\n" +
 	"\x04page\x18\x1e \x01(\v2\x18.quorate.v1.MatchingPageR\x04page\x126\n" +
-	"\bpayments\x18( \x03(\v2\x1a.quorate.v1.TrackedPaymentR\bpayments*\x8b\x01\n" +
+	"\bpayments\x18( \x03(\v2\x1a.quorate.v1.TrackedPaymentR\bpayments\x12%\n" +
+	"\x0eawaits_outcome\x182 \x01(\bR\rawaitsOutcome*\x8b\x01\n" +
 	"\vIntentState\x12\x18\n" +
 	"\x14INTENT_STATE_PENDING\x10\x00\x12\x1d\n" +
 	"\x19INTENT_STATE_NEEDS_REVIEW\x10\x01\x12!\n" +

@@ -93,6 +93,14 @@ func (h *ParticipantHolds) HaveEnded(table *Table) bool {
 	return !slices.ContainsFunc(h.ids, func(id AttemptID) bool { return table.byAttempt[id] != nil })
 }
 
+// HasAttemptBefore reports whether table still has one of the holds whose attempt precedes unixNanos.
+func (h *ParticipantHolds) HasAttemptBefore(table *Table, unixNanos int64) bool {
+	return slices.ContainsFunc(h.ids, func(id AttemptID) bool {
+		held := table.byAttempt[id]
+		return held != nil && held.Attempt.UnixNanos < unixNanos
+	})
+}
+
 // DescribeLocks sets the fields of status that describe locks and attempts.
 func (t *Table) DescribeLocks(status *wire.PartitionStatus) {
 	entities := slices.Sorted(maps.Keys(t.lockedEntities))

@@ -93,9 +93,13 @@ func (s *Server) getEffects(_ http.ResponseWriter, r *http.Request) (any, *probl
 	if failure != nil {
 		return nil, failure
 	}
-	return map[string]any{"intents": convertSlice(response.GetEffects().GetIntents(), func(intent *wire.Intent) client.Intent {
+	document := map[string]any{"intents": convertSlice(response.GetEffects().GetIntents(), func(intent *wire.Intent) client.Intent {
 		return convertIntent(int(request.Group), intent)
-	})}, nil
+	})}
+	if response.GetEffects().GetAwaitsOutcome() {
+		document["awaits_outcome"] = true
+	}
+	return document, nil
 }
 
 func convertIntent(partition int, source *wire.Intent) client.Intent {

@@ -36,10 +36,18 @@ func TestListOfPendingIntentsHasThoseOfEveryEarlierReceipt(t *testing.T) {
 	}
 	c.groups[0].commitInterval = 100 * time.Millisecond
 	require.Equal(t, wire.Code_CODE_OK, c.call(c.newCommand("emit:a/1:claim add:b/1:a", "a/1", "b/1")).Code)
-	require.Len(t, listPending().GetEffects().GetIntents(), 1)
+	list := listPending().GetEffects()
+	require.Len(t, list.GetIntents(), 1)
+	require.False(t, list.AwaitsOutcome)
 
 	c.blockMessagesTo(1)
 	c.start(c.newCommand("emit:a/1:stranded add:b/1:a", "a/1", "b/1"))
-	c.RunFor(time.Second)
-	require.Contains(t, listPending().Message, "awaits the outcome")
+	for _, lockAge := range []time.Duration{time.Second, 10 * time.Second} {
+		c.RunFor(lockAge)
+		startTime := c.GetElapsed()
+		list = listPending().GetEffects()
+		require.Len(t, list.GetIntents(), 1)
+		require.True(t, list.AwaitsOutcome)
+		require.Equal(t, lockAge == time.Second, c.GetElapsed()-startTime > time.Second)
+	}
 }

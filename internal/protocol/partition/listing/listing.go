@@ -19,9 +19,11 @@ const (
 	defaultListedEffects = 100
 	maxListedEffects     = 1000
 	maxListedEffectBytes = 4 << 20
-	// outcomeTimeout is below request.Timeout, so that the refusal names its cause.
+	// outcomeTimeout is below request.Timeout, so that the list is still answered.
 	outcomeTimeout      = request.Timeout - 200*time.Millisecond
 	outcomePollInterval = 5 * time.Millisecond
+	// No list waits for an attempt that is older than maxAwaitedAttemptAge, since a stranded lock would delay every page.
+	maxAwaitedAttemptAge = 5 * time.Second
 )
 
 // Lister has no state of its own.
@@ -51,8 +53,8 @@ func (l *Lister) ServeEffectList(r *request.Request, operation *wire.ListEffects
 	if limit == 0 {
 		limit = defaultListedEffects
 	}
-	readList := func() {
-		list := &wire.EffectList{}
+	readList := func(awaitsOutcome bool) {
+		list := &wire.EffectList{AwaitsOutcome: awaitsOutcome}
 		reads := l.GetMachine().RecordReads(func() {
 			if operation.FirstPaymentKey != nil {
 				list.Payments = listPayments(l.GetMachine(), operation, limit)
@@ -68,22 +70,23 @@ func (l *Lister) ServeEffectList(r *request.Request, operation *wire.ListEffects
 		if operation.Pending {
 			l.awaitOutcomes(r, l.Status.Term, l.GetMachine().GetHolds().ListParticipantHolds(), readList)
 		} else {
-			readList()
+			readList(false)
 		}
 	})
 }
 
 // awaitOutcomes runs read once the partition has logged the outcomes of undecided. Their receipts may precede r, and their intents follow that.
-func (l *Lister) awaitOutcomes(r *request.Request, term uint64, undecided *holds.ParticipantHolds, read func()) {
+// An operator needs the list most while an outcome is missing, so read then runs without it.
+func (l *Lister) awaitOutcomes(r *request.Request, term uint64, undecided *holds.ParticipantHolds, read func(awaitsOutcome bool)) {
 	switch {
 	case r.IsAnswered():
 	case !l.IsLeading() || l.Status.Term != term:
 		l.Requests.Redirect(r)
 	case undecided.HaveEnded(l.GetMachine().GetHolds()):
-		read()
-	case l.Loop.GetElapsed()-r.Arrival >= outcomeTimeout:
-		l.Requests.Refuse(r, wire.Code_CODE_UNAVAILABLE,
-			"partition %d awaits the outcome of a cross-partition command, which may have intents; 'quorate status' shows its locks", l.ID)
+		read(false)
+	case l.Loop.GetElapsed()-r.Arrival >= outcomeTimeout,
+		undecided.HasAttemptBefore(l.GetMachine().GetHolds(), l.Loop.GetUnixNanos()-int64(maxAwaitedAttemptAge)):
+		read(true)
 	default:
 		l.Loop.PostAfter(outcomePollInterval, func() { l.awaitOutcomes(r, term, undecided, read) })
 	}
