@@ -1087,3 +1087,15 @@ A model that wrote none of these changes read them.
 | The models of `flow` and of the client pass the request to `RecordAnswer`, and two tests call `newNodeArchive` | The signatures have changed. All the requests have one caller, as before. | As strict. |
 | `countReceipts`, `TestHeldRequestsAreBounded` and `TestUnfinishedQueriesAreBoundedForATenantAndForTheNode` | Each has one more assertion. | Stricter. |
 | The two expected failures of `narrow_link_test.go` are ordinary tests | The bugs are fixed. | As strict, with the same loads. The burst is watched for 15 s instead of 5. |
+
+## Payment holds and gateway limits
+
+A second model has read these changes, and found each as strict as before.
+
+| Change | Reason |
+|---|---|
+| `TestKnownBugHoldRecordsNoLossBeyondItsLimit` is replaced by `TestHoldEndsAfterTheLossOfOverTwoMillionPayments` | The bug is fixed. The new test also requires every record and mark. |
+| `TestKnownBugCrashOfAllNodesForgetsTheirCalls` is replaced by `TestCallsCountAfterACrashOfAllNodes` | The bug is fixed. The new test has the same limit of 50, a second one, and more orders of restarts. |
+| `TestLockedEntityDelaysOnlyItsOwnLostPayment` and `TestRestoredClusterDoesNotKnowTheGatewaysOfItsLostHistory` call changed signatures | Their assertions are the same. |
+
+`TestListOfPendingIntentsHasThoseOfEveryEarlierReceipt` requires the logged intent and `awaits_outcome` during a stranded lock, [instead of a refusal](bugs/effect_list_trails_receipt.md). No second model has read that.
