@@ -53,6 +53,9 @@ func (b *backupTest) submitClaim(claimID string) acknowledgedCommand {
 func (b *backupTest) runBackupCommand(expectedExitCode int, arguments ...string) commandResult {
 	b.Helper()
 	arguments = addDefaultFlags(arguments, "--url", b.location.URL, "--key-file", b.location.KeyFile)
+	if arguments[0] == "prune" || arguments[0] == "delete" {
+		arguments = addDefaultFlags(arguments, "--archive", b.location.URL, "--archive-keys", b.location.KeyFile)
+	}
 	return runCommand(b.T, expectedExitCode, append([]string{"backup"}, arguments...)...)
 }
 

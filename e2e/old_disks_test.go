@@ -70,7 +70,7 @@ func TestRestoreRefusesABackupOfDisksOlderThanTheArchive(t *testing.T) {
 	require.Contains(t, runCommand(t, 0, append(dryRun, "--no-roll-forward")...).stdout, "earlier_cut")
 	listing := runCommand(t, 0, append([]string{"backup", "list"}, n.getBackupFlags()...)...).stdout
 	newestName := strings.Fields(strings.Split(listing, "\n")[2])[0]
-	runCommand(t, 0, append([]string{"backup", "delete", newestName}, n.getBackupFlags()...)...)
+	runCommand(t, 0, append([]string{"backup", "delete", newestName, "--cluster", n.clusterFilePath}, n.getBackupFlags()...)...)
 	n.restoreToOwnNodes()
 	n.run(0, "effects", "release", "--original-archive")
 	n.runTransfer("2027-01-02")

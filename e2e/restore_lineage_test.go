@@ -24,7 +24,6 @@ import (
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
 	"github.com/nivara-health/quorate/internal/process/successor"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -339,7 +338,7 @@ func TestPruneAfterAnAcceptedLossKeepsARestorableBackup(t *testing.T) {
 	node.Kill()
 	require.NoError(t, errors.Join(node.CopyData(copyPath), node.Start(), l.old.WaitUntilServing(t.Context())))
 	l.submitClaim("discarded")
-	l.createBackup(l.old.GetClusterFilePath())
+	discardedName := l.createBackup(l.old.GetClusterFilePath())
 	l.waitUntilArchived()
 
 	node.Kill()
@@ -350,12 +349,34 @@ func TestPruneAfterAnAcceptedLossKeepsARestorableBackup(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "restored")
 	require.Contains(t, l.runRestore(1, directory, "--dry-run").stderr, backup.ErrDiscardedBackup.Error())
 	l.runRestore(0, directory, "--dry-run", "--name", keptName)
-	knownbug.ExpectFailure(t, "prune_trusts_discarded_backup", func() error {
-		if strings.Contains(l.runBackupCommand(0, "prune", "--keep", "1ns").stdout, keptName) {
-			return fmt.Errorf("prune has deleted %s, expected it to keep the only backup that restores", keptName)
-		}
-		return nil
-	})
+	pruned := l.runBackupCommand(0, "prune", "--keep", "1ns")
+	require.Empty(t, pruned.stdout)
+	require.Contains(t, pruned.stderr, backup.ErrNotInHistory.Error())
+	require.Contains(t, l.runBackupCommand(1, "delete", keptName).stderr, backup.ErrNotInHistory.Error())
+	runCommand(t, 2, "backup", "prune", "--keep", "1ns", "--url", l.location.URL, "--key-file", l.location.KeyFile)
+	l.runRestore(0, directory, "--dry-run", "--name", keptName)
+
+	l.createBackup(l.old.GetClusterFilePath())
+	require.Equal(t, []string{discardedName, keptName}, strings.Fields(l.runBackupCommand(0, "prune", "--keep", "1ns").stdout))
+	l.runRestore(0, directory, "--dry-run")
+}
+
+func TestDeleteRequiresThatAnEarlierBackupRollsForward(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.registerAndArchive(l.old.Client, 0)
+	l.createBackup(l.old.GetClusterFilePath())
+	receipt := l.registerAndArchive(l.old.Client, 0)
+	secondName, thirdName := l.createBackup(l.old.GetClusterFilePath()), l.createBackup(l.old.GetClusterFilePath())
+	l.registerAndArchive(l.old.Client, 0)
+	l.old.Nodes[0].Kill()
+	l.runBackupCommand(0, "delete", thirdName)
+
+	names, err := l.store.List(t.Context(), fmt.Sprintf("ledger/00000/%016x/", receipt.Epoch))
+	require.NoError(t, err)
+	for _, name := range names[:len(names)-1] {
+		require.NoError(t, l.store.Delete(t.Context(), name))
+	}
+	require.Contains(t, l.runBackupCommand(1, "delete", secondName).stderr, backup.ErrArchive.Error())
 }
 
 func TestSecondRestoreKeepsTheCutOfAnUnarchivedFirst(t *testing.T) {

@@ -20,13 +20,13 @@ An altered key ID looked like an unknown key, so the header is now also tried un
 
 ## Deleting a backup
 
-`prune` has no access to the archive, which alone says what a restore has discarded.
+Only the archive says what a restore has discarded.
 
 | Option | Result |
 |---|---|
-| Require the archive's flags | Breaks every scheduled `prune`, and gives it the archive's key. Rejected. |
+| Require the archive's flags | Breaks every scheduled `prune`, and gives it the archive's key. Rejected at first, which was wrong: [an accepted loss](bugs/prune_trusts_discarded_backup.md) leaves no other trace. |
 | Count the period from the newest backup | Passes the tester's script, and still loses a restore from the first of three backups. Rejected. |
-| The restore leaves a record beside the backups | Chosen. A restore that may only read them warns instead, or fails if it discards a later backup's history. |
+| The restore leaves a record beside the backups | Chosen, and still needed until the restored cluster starts. A restore that may only read them warns instead, or fails if it discards a later backup's history. |
 
 Reading the replacing chain costs one full backup for each chain that expires.
 

@@ -16,6 +16,8 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/process/quorumstore"
 )
 
 const (
@@ -198,8 +200,20 @@ func printBackups(ctx context.Context, store *blobstore.Store) error {
 	return fmt.Errorf("%d of %d backups cannot be read", unusableCount, len(backups))
 }
 
+// useHistoryCheck gives action the backups, and the check of one against the archive.
+func useHistoryCheck(
+	ctx context.Context, backups backupLocationFlags, archive archiveSourceFlags, action func(*blobstore.Store, backup.HistoryCheck) error,
+) error {
+	return backups.useStore(ctx, func(store *blobstore.Store) error {
+		return archive.useStore(ctx, func(archiveStore *quorumstore.Store) error {
+			return action(store, backup.NewHistoryCheck(ledger.NewArchive(archiveStore)))
+		})
+	})
+}
+
 type backupPruneCommand struct {
 	backupLocationFlags
+	archiveSourceFlags
 	Keep   time.Duration `required:"" placeholder:"DURATION" help:"A restore to any time of this period stays possible, such as 720h."`
 	DryRun bool          `help:"Only print the backups that would be deleted."`
 }
@@ -208,17 +222,29 @@ func (c *backupPruneCommand) Run(ctx context.Context) error {
 	if c.Keep <= 0 {
 		return newUsageError("--keep is %s, expected a positive duration", c.Keep)
 	}
-	return c.useStore(ctx, func(store *blobstore.Store) error {
-		return backup.Prune(ctx, store, backup.PruneOptions{Now: time.Now(), Keep: c.Keep, DryRun: c.DryRun, OnDelete: func(name string) { fmt.Println(name) }})
+	return useHistoryCheck(ctx, c.backupLocationFlags, c.archiveSourceFlags, func(store *blobstore.Store, checkHistory backup.HistoryCheck) error {
+		return backup.Prune(ctx, store, backup.PruneOptions{
+			Now: time.Now(), Keep: c.Keep, DryRun: c.DryRun, CheckHistory: checkHistory, OnDelete: func(name string) { fmt.Println(name) },
+			OnSkip: func(name string, err error) {
+				fmt.Fprintf(os.Stderr, "Backup %s replaces no earlier one: %v\n", name, err)
+			},
+		})
 	})
 }
 
 type backupDeleteCommand struct {
 	Name          string `arg:"" help:"The backup, as 'backup list' names it."`
-	ClusterIsGone bool   `help:"Also delete a backup that a cluster may need: the nodes' last one, one that may still run, or a restored cluster's only one."`
+	ClusterIsGone bool   `help:"Read no archive, and also delete a backup that a cluster may need: the nodes' last one, one that may still run, or the last that can be restored."`
 	backupLocationFlags
+	archiveSourceFlags
 }
 
 func (c *backupDeleteCommand) Run(ctx context.Context) error {
-	return c.useStore(ctx, func(store *blobstore.Store) error { return backup.Delete(ctx, store, c.Name, c.ClusterIsGone) })
+	deleteBackup := func(store *blobstore.Store, checkHistory backup.HistoryCheck) error {
+		return backup.Delete(ctx, store, c.Name, checkHistory)
+	}
+	if c.ClusterIsGone {
+		return c.backupLocationFlags.useStore(ctx, func(store *blobstore.Store) error { return deleteBackup(store, nil) })
+	}
+	return useHistoryCheck(ctx, c.backupLocationFlags, c.archiveSourceFlags, deleteBackup)
 }

@@ -1,7 +1,7 @@
 package backup
 
 // Prune deletes a backup only for one that replaces it: the base, from which a restore reaches any time of the kept period.
-// The base has been read whole, and no restore is known to have discarded it. See journal/backup-retention.md.
+// The base has been read whole, and the archive's current history contains it. See journal/backup-retention.md.
 
 import (
 	"cmp"
@@ -11,17 +11,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
-const (
-	// maxCreationTime is the age from which an incomplete backup counts as abandoned, once a later one is complete and it gets no parts.
-	maxCreationTime = 24 * time.Hour
-	// maxPartReadCount bounds the parts that Prune holds in memory.
-	maxPartReadCount = 8
-)
+// maxCreationTime is the age from which an incomplete backup counts as abandoned, once a later one is complete and it gets no parts.
+const maxCreationTime = 24 * time.Hour
 
 // PruneOptions is the argument of Prune.
 type PruneOptions struct {
@@ -29,6 +24,10 @@ type PruneOptions struct {
 	// Keep is the period before Now to any time of which a restore must stay possible.
 	Keep   time.Duration
 	DryRun bool
+	// CheckHistory is required.
+	CheckHistory HistoryCheck
+	// OnSkip, if set, receives each backup that replaces no other, with an ErrNotInHistory.
+	OnSkip func(name string, err error)
 	// OnDelete receives each backup's name after its deletion.
 	OnDelete func(name string)
 }
@@ -71,13 +70,19 @@ func Prune(ctx context.Context, store ObjectStore, options PruneOptions) (err er
 			return err
 		}
 		if len(plan.complete) > 0 {
-			base.Err = p.readChainParts(ctx, base)
+			base.Err = checkReplacement(ctx, store, p.CheckHistory, base.Manifest, nil)
 		}
 		if len(plan.complete) == 0 || base.Err == nil {
 			return errors.Join(p.deletePlanned(ctx, plan), damageErr)
 		}
+		if errors.Is(base.Err, ErrNotInHistory) {
+			if p.OnSkip != nil {
+				p.OnSkip(base.Name, base.Err)
+			}
+			continue
+		}
 		if !blobstore.IsUndecryptable(base.Err) {
-			return fmt.Errorf("backup %s would replace others and cannot be read, so nothing is deleted: %w", base.Name, base.Err)
+			return fmt.Errorf("backup %s would replace others and cannot be verified, so nothing is deleted: %w", base.Name, base.Err)
 		}
 		damageErr = cmp.Or(damageErr, fmt.Errorf("backup %s cannot be restored, so an earlier one is kept; begin a new chain: %w", base.Name, base.Err))
 	}
@@ -130,22 +135,6 @@ func (p *pruner) planDeletions(base *Listed) (plan prunePlan, _ error) {
 		}
 	}
 	return plan, nil
-}
-
-// readChainParts compares each part that a restore of base reads with its manifest.
-func (p *pruner) readChainParts(ctx context.Context, base *Listed) error {
-	chain, err := ReadChain(ctx, p.store, base.Manifest)
-	if err != nil {
-		return err
-	}
-	var parts []partReference
-	for _, described := range base.Manifest.Groups {
-		parts = append(parts, chain.listParts(group.ID(described.Group))...)
-	}
-	return runForEach(ctx, min(getConcurrency(p.store), maxPartReadCount), parts, func(ctx context.Context, part partReference) error {
-		_, err := part.readPart(ctx, p.store)
-		return err
-	})
 }
 
 func (p *pruner) deletePlanned(ctx context.Context, plan prunePlan) error {

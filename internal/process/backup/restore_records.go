@@ -1,6 +1,6 @@
 package backup
 
-// Only the archive says which backups a restore has discarded, and Prune and Delete do not read it.
+// The archive says which backups a restore has discarded only once the restored cluster has started.
 // So a restore leaves a record beside the backups.
 
 import (

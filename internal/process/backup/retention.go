@@ -122,8 +122,9 @@ func checkNotInUse(ctx context.Context, store ObjectStore, name string, backups 
 	return err
 }
 
-// Delete removes a complete or incomplete backup, unless another continues it or, without mayEndChain, a cluster may need it.
-func Delete(ctx context.Context, store ObjectStore, name string, mayEndChain bool) error {
+// Delete removes a complete or incomplete backup, unless another continues it or a cluster may need it.
+// A nil checkHistory states that the cluster is gone.
+func Delete(ctx context.Context, store ObjectStore, name string, checkHistory HistoryCheck) error {
 	if err := validateName(name); err != nil {
 		return err
 	}
@@ -150,8 +151,10 @@ func Delete(ctx context.Context, store ObjectStore, name string, mayEndChain boo
 		}
 		return nil
 	})
-	if err == nil && !mayEndChain {
-		err = checkNotInUse(ctx, store, name, backups)
+	if err == nil && checkHistory != nil {
+		if err = checkNotInUse(ctx, store, name, backups); err == nil && isListed {
+			err = requireReplacement(ctx, store, name, checkHistory)
+		}
 	}
 	if err != nil {
 		return err

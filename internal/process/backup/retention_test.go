@@ -20,8 +20,8 @@ func TestDeleteRemovesTheDirectoriesOfABackup(t *testing.T) {
 	for partition := range uint32(2) {
 		require.NoError(t, store.Write(t.Context(), export.MakePartName(testBackupName, partition, 0), nil))
 	}
-	require.ErrorContains(t, Delete(t.Context(), store, testBackupName, false), "may still run")
-	require.NoError(t, Delete(t.Context(), store, testBackupName, true))
+	require.ErrorContains(t, Delete(t.Context(), store, testBackupName, NewHistoryCheck(nil)), "may still run")
+	require.NoError(t, Delete(t.Context(), store, testBackupName, nil))
 	directories, err := store.ListDirectories(t.Context(), partPrefix)
 	require.NoError(t, err)
 	require.Empty(t, directories)
@@ -35,10 +35,10 @@ func TestAbandonedBackupIsDeletedWithoutEndingTheChain(t *testing.T) {
 		require.NoError(t, store.Write(t.Context(), export.MakePartName(testBackupName, partition, 0), nil))
 	}
 	for partition := range uint32(2) {
-		require.ErrorContains(t, Delete(t.Context(), store, testBackupName, false), "may still run")
+		require.ErrorContains(t, Delete(t.Context(), store, testBackupName, NewHistoryCheck(nil)), "may still run")
 		require.NoError(t, os.Chtimes(filepath.Join(location.URL, export.MakePartName(testBackupName, partition, 0)), writeTime, writeTime))
 	}
-	require.NoError(t, Delete(t.Context(), store, testBackupName, false))
+	require.NoError(t, Delete(t.Context(), store, testBackupName, NewHistoryCheck(nil)))
 	directories, err := store.ListDirectories(t.Context(), partPrefix)
 	require.NoError(t, err)
 	require.Empty(t, directories)

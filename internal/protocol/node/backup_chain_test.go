@@ -144,7 +144,8 @@ func (c *chainTest) listUsable() (names []string) {
 
 func (c *chainTest) pruneBackups(keep time.Duration) (deletedNames []string) {
 	require.NoError(c.t, backup.Prune(c.t.Context(), c.store, backup.PruneOptions{
-		Now: time.Unix(0, c.GetUnixNanos()), Keep: keep, OnDelete: func(name string) { deletedNames = append(deletedNames, name) },
+		CheckHistory: acceptHistory,
+		Now:          time.Unix(0, c.GetUnixNanos()), Keep: keep, OnDelete: func(name string) { deletedNames = append(deletedNames, name) },
 	}))
 	return deletedNames
 }
@@ -279,8 +280,8 @@ func TestDamageAnywhereInAChainIsFound(t *testing.T) {
 	*full.GetGroup(0).RowHash++
 	require.ErrorContains(t, c.loadBackup(full), "have hash")
 
-	require.ErrorContains(t, backup.Delete(ctx, c.store, full.Name, true), "continues")
-	require.NoError(t, backup.Delete(ctx, c.store, last.Name, true))
+	require.ErrorContains(t, backup.Delete(ctx, c.store, full.Name, nil), "continues")
+	require.NoError(t, backup.Delete(ctx, c.store, last.Name, nil))
 	require.Empty(t, c.requireBackup(backup.CreateOptions{}).ParentName, "the nodes must notice that their last backup is gone")
 }
 

@@ -38,10 +38,14 @@ func (s *faultyBackupStore) Read(ctx context.Context, name string) ([]byte, erro
 	return s.Store.Read(ctx, name)
 }
 
+// acceptHistory is the backup.HistoryCheck of a cluster without an archive.
+func acceptHistory(context.Context, *backup.Manifest, *backup.Manifest) error { return nil }
+
 // pruneLater prunes store as if delay had passed.
 func (c *chainTest) pruneLater(store backup.ObjectStore, delay time.Duration) (deletedNames []string, _ error) {
 	err := backup.Prune(c.t.Context(), store, backup.PruneOptions{
-		Now: time.Unix(0, c.GetUnixNanos()).Add(delay), Keep: time.Hour, OnDelete: func(name string) { deletedNames = append(deletedNames, name) },
+		CheckHistory: acceptHistory,
+		Now:          time.Unix(0, c.GetUnixNanos()).Add(delay), Keep: time.Hour, OnDelete: func(name string) { deletedNames = append(deletedNames, name) },
 	})
 	return deletedNames, err
 }
@@ -52,7 +56,7 @@ func TestOneWrongResponseDeletesNoBackup(t *testing.T) {
 	later := c.requireBackup(backup.CreateOptions{IsFull: true})
 	names := []string{full.Name, incremental.Name, later.Name}
 	for _, store := range []*faultyBackupStore{{Store: c.store, hiddenNames: names}, {Store: c.store, corruptName: export.ManifestPrefix + incremental.Name}} {
-		require.Error(t, backup.Delete(t.Context(), store, full.Name, true))
+		require.Error(t, backup.Delete(t.Context(), store, full.Name, nil))
 	}
 	_, err := c.pruneLater(&faultyBackupStore{Store: c.store, hiddenNames: names[:2]}, 48*time.Hour)
 	require.ErrorContains(t, err, "the listing lacks")
@@ -115,7 +119,7 @@ func TestIncompleteBackupIsDeletedOnlyOnceItGetsNoParts(t *testing.T) {
 	name, pruneTime := "20261231T000000.000Z-0123456789abcdef", time.Unix(0, c.GetUnixNanos()).Add(48*time.Hour)
 	require.NoError(t, c.store.Write(t.Context(), export.MakePartName(name, 0, 0), nil))
 	c.requireBackup(backup.CreateOptions{Store: c.store})
-	require.ErrorContains(t, backup.Delete(t.Context(), c.store, name, false), "may still run")
+	require.ErrorContains(t, backup.Delete(t.Context(), c.store, name, acceptHistory), "may still run")
 	deletedNames, err := c.pruneLater(datedBackupStore{c.store, pruneTime}, 48*time.Hour)
 	require.NoError(t, err)
 	require.Empty(t, deletedNames)
@@ -130,10 +134,10 @@ func TestDeleteRefusesARestoredBackupUntilALaterOneIsComplete(t *testing.T) {
 	restored, _ := c.requireBackup(direct), c.requireBackup(direct)
 	c.scheduler.RunFor(time.Second)
 	require.NoError(t, backup.RecordRestore(t.Context(), c.store, restored.Name, time.Unix(0, c.GetUnixNanos())))
-	require.ErrorContains(t, backup.Delete(t.Context(), c.store, restored.Name, false), "a restored cluster continues")
+	require.ErrorContains(t, backup.Delete(t.Context(), c.store, restored.Name, acceptHistory), "a restored cluster continues")
 	c.scheduler.RunFor(time.Second)
 	c.requireBackup(direct)
-	require.NoError(t, backup.Delete(t.Context(), c.store, restored.Name, false))
+	require.NoError(t, backup.Delete(t.Context(), c.store, restored.Name, acceptHistory))
 }
 
 func TestDeleteRefusesTheBackupThatTheNodesContinue(t *testing.T) {
@@ -141,9 +145,9 @@ func TestDeleteRefusesTheBackupThatTheNodesContinue(t *testing.T) {
 	c.isWriteOnly = true
 	first := c.requireBackup(backup.CreateOptions{})
 	c.requireBackup(backup.CreateOptions{Store: c.store})
-	require.ErrorContains(t, backup.Delete(t.Context(), c.store, first.Name, false), "the nodes continue")
+	require.ErrorContains(t, backup.Delete(t.Context(), c.store, first.Name, acceptHistory), "the nodes continue")
 	c.requireBackup(backup.CreateOptions{IsFull: true})
-	require.NoError(t, backup.Delete(t.Context(), c.store, first.Name, false))
+	require.NoError(t, backup.Delete(t.Context(), c.store, first.Name, acceptHistory))
 }
 
 func TestNodesBeginANewChainIfAPermittedListingFails(t *testing.T) {

@@ -84,7 +84,10 @@ func (n *nemesis) createLastBackup() (stored *storedBackup) {
 		}
 	}
 	// The restore must not miss what a retention of no length deletes.
-	err := backup.Prune(context.Background(), stored.store, backup.PruneOptions{Now: stored.manifest.GetCutTime(), OnDelete: func(string) {}})
+	err := backup.Prune(context.Background(), stored.store, backup.PruneOptions{
+		Now: stored.manifest.GetCutTime(), OnDelete: func(string) {},
+		CheckHistory: func(context.Context, *backup.Manifest, *backup.Manifest) error { return nil }, // The archive may be down.
+	})
 	n.require(err == nil, "prune the backups: %v", err)
 	return stored
 }

@@ -1,0 +1,123 @@
+package backup
+
+// A backup replaces another only if a restore accepts it. Its own objects do not show that: only the archive says
+// which history a restore or an accepted loss has discarded. See journal/backup-retention.md.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
+)
+
+// maxPartReadCount bounds the parts that readChainParts holds in memory.
+const maxPartReadCount = 8
+
+// ErrNotInHistory means that a backup ends in discarded history, or in an epoch that has archived nothing.
+var ErrNotInHistory = errors.New("the archive's current history does not contain it")
+
+// HistoryCheck returns nil if replacement is part of the current history and, if replaced is not nil, rolls forward to that.
+type HistoryCheck func(ctx context.Context, replacement, replaced *Manifest) error
+
+// NewHistoryCheck returns the HistoryCheck that reads archive.
+func NewHistoryCheck(archive *ledger.Archive) HistoryCheck {
+	return func(ctx context.Context, replacement, replaced *Manifest) error {
+		if err := archive.CheckOwner(ctx, replacement.Cluster); err != nil {
+			return fmt.Errorf("read the archive: %w", err)
+		}
+		return runForEach(ctx, maxPartReadCount, replacement.ListPartitions(), func(ctx context.Context, id group.ID) error {
+			return describeGroupError(id, checkPartitionHistory(ctx, archive, id, replacement, replaced))
+		})
+	}
+}
+
+// checkPartitionHistory is stricter than selectLineage: it also refuses a backup of which only the entries after the
+// snapshot are discarded, and an epoch that has not passed its comparison with the archive.
+func checkPartitionHistory(ctx context.Context, archive Archive, id group.ID, replacement, replaced *Manifest) error {
+	p := &restoredPartition{History: History{History: &backuppb.History{}, Partition: id}}
+	lineage, err := p.readCurrentLineage(ctx, &CutOptions{Archive: archive, Manifest: replacement})
+	if errors.Is(err, ledger.ErrEmpty) {
+		return fmt.Errorf("%w: %w", ErrNotInHistory, err)
+	} else if err != nil {
+		return fmt.Errorf("read the archive: %w", err)
+	}
+	end := replacement.GetGroup(id).End
+	epochID := recovery.GetEpochID(end.Term)
+	if !lineage.ContainsEpoch(ledger.KeptEpoch{Epoch: epochID, LastLogIndex: end.Index}) || !p.wasKept(epochID, end.Index) {
+		return fmt.Errorf("%w: it ends at log index %d of epoch %d", ErrNotInHistory, end.Index, epochID)
+	}
+	if replaced == nil || replaced.GetGroup(id).GetEnd().GetIndex() <= end.Index {
+		return nil
+	}
+	for entry, err := range archive.ReadEntries(ctx, id, lineage.GetEpochID(), ledger.Position{Index: end.Index, TreeSize: end.TreeSize}) {
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrArchive, err)
+		} else if entry.Index >= replaced.GetGroup(id).End.Index {
+			break
+		}
+	}
+	return nil
+}
+
+// checkReplacement runs checkHistory, and then reads all that a restore of replacement loads.
+func checkReplacement(ctx context.Context, store ObjectStore, checkHistory HistoryCheck, replacement, replaced *Manifest) error {
+	if err := checkHistory(ctx, replacement, replaced); err != nil {
+		return err
+	}
+	return readChainParts(ctx, store, replacement)
+}
+
+// readChainParts compares each part that a restore of manifest reads with its hash.
+func readChainParts(ctx context.Context, store ObjectStore, manifest *Manifest) error {
+	chain, err := ReadChain(ctx, store, manifest)
+	if err != nil {
+		return err
+	}
+	var parts []partReference
+	for _, described := range manifest.Groups {
+		parts = append(parts, chain.listParts(group.ID(described.Group))...)
+	}
+	return runForEach(ctx, min(getConcurrency(store), maxPartReadCount), parts, func(ctx context.Context, part partReference) error {
+		_, err := part.readPart(ctx, store)
+		return err
+	})
+}
+
+// requireReplacement returns an error unless another backup of the same original cluster can be restored in place of the one called name.
+func requireReplacement(ctx context.Context, store ObjectStore, name string, checkHistory HistoryCheck) error {
+	backups, _, err := ListBackups(ctx, store)
+	index := slices.IndexFunc(backups, func(listed *Listed) bool { return listed.Name == name })
+	if err != nil {
+		return err
+	} else if index < 0 {
+		return fmt.Errorf("the listing lacks the manifest of backup %s; nothing is deleted", name)
+	}
+	replaced := backups[index].Manifest
+	refusal := fmt.Errorf("no other backup can be restored in place of %s; create one first or, if that cluster is gone, add --cluster-is-gone", name)
+	var lastErr error
+	for _, listed := range slices.Backward(backups) {
+		if listed.Name == name || listed.Err != nil || replaced != nil && !haveSameOriginal(listed.Manifest, replaced) {
+			continue
+		}
+		if err = checkReplacement(ctx, store, checkHistory, listed.Manifest, replaced); err == nil {
+			return nil
+		}
+		if lastErr = fmt.Errorf("backup %s: %w", listed.Name, err); !errors.Is(err, ErrNotInHistory) && !blobstore.IsUndecryptable(err) {
+			break
+		}
+	}
+	return errors.Join(refusal, lastErr)
+}
+
+func haveSameOriginal(first, second *Manifest) bool {
+	firstID, _ := config.SplitClusterID(first.Cluster.ID)
+	secondID, _ := config.SplitClusterID(second.Cluster.ID)
+	return firstID == secondID
+}
