@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
@@ -50,10 +51,17 @@ func (n *nightlyTest) waitForStatusText(expected string) {
 	})
 }
 
+// Only an earlier release serves, and so can be backed up, before it has compared its disks with the archive.
 func TestRestoreRefusesABackupOfDisksOlderThanTheArchive(t *testing.T) {
-	n := startNightlyTest(t, false)
+	n := startNightlyTestWithConfig(t, func(node *config.Node) {
+		node.Cluster.ProtocolVersion, node.Cluster.Gateways[0].ListURL = fourthRelease.protocolVersion, ""
+	})
+	released := buildRelease(t, fourthRelease)
 	n.rollsForward = true
 	n.installDisksFromBeforeATransfer()
+	for _, node := range n.old.Nodes {
+		node.Command[0] = released
+	}
 	restoreArchive := hidePath(t, filepath.Join(n.directory, "archive"))
 	require.NoError(t, localcluster.StartNodes(n.old.Nodes...))
 	n.waitUntilServing()
