@@ -5,6 +5,7 @@ package daemon
 // that is derived from cluster_secret: a copy of the data directory alone signs nothing.
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -20,6 +21,7 @@ import (
 const (
 	signingKeysValueName = "signing-keys/1"
 	// verifierKeyValueName holds the public part of the last start's key, which another cluster_secret can still read.
+	// It begins with the hash of the stored keys, which an earlier release rewrites without it after a rollback.
 	verifierKeyValueName = "verifier-key/1"
 	// maxSigningKeyCount includes the current key.
 	maxSigningKeyCount  = 8
@@ -38,9 +40,13 @@ func (i *instance) loadSigner() (*audit.Signer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the previous keys: %w", err)
 	}
-	lastVerifierKey, err := i.store.GetNodeValue(verifierKeyValueName)
+	verifierRecord, err := i.store.GetNodeValue(verifierKeyValueName)
 	if err != nil {
 		return nil, fmt.Errorf("read the last verifier key: %w", err)
+	}
+	lastVerifierKey, isCurrent := bytes.CutPrefix(verifierRecord, hashStoredKeys(stored))
+	if !isCurrent {
+		lastVerifierKey = nil
 	}
 	if err := checkUpgradedKeys(stored, lastVerifierKey, i.config.ClusterSecret); err != nil {
 		return nil, err
@@ -53,8 +59,13 @@ func (i *instance) loadSigner() (*audit.Signer, error) {
 		return nil, errSecretAndKeyChanged
 	}
 	i.store.SetNodeValue(signingKeysValueName, updated, nil)
-	i.store.SetNodeValue(verifierKeyValueName, []byte(signer.GetVerifierKey()), nil)
+	i.store.SetNodeValue(verifierKeyValueName, append(hashStoredKeys(updated), signer.GetVerifierKey()...), nil)
 	return signer, nil
+}
+
+func hashStoredKeys(stored []byte) []byte {
+	hash := sha256.Sum256(stored)
+	return hash[:]
 }
 
 // checkUpgradedKeys refuses another secret for the keys of a release that stored no verifier key, since signing_key may have changed too.

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/protocol/storage"
+	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
 )
 
 func TestPreviousSigningKeysAreKeptEncrypted(t *testing.T) {
@@ -56,4 +60,23 @@ func TestFirstStartAfterAnUpgradeRefusesANewSecret(t *testing.T) {
 	require.NoError(t, checkUpgradedKeys(stored, nil, []byte("previous")))
 	require.NoError(t, checkUpgradedKeys(stored, []byte("verifier key"), []byte("changed")))
 	require.NoError(t, checkUpgradedKeys(nil, nil, []byte("changed")))
+}
+
+func TestNodeStartsAfterAnEarlierReleaseHasRotatedKeyAndSecret(t *testing.T) {
+	scheduler := simloop.NewScheduler(0)
+	store, err := storage.Open(storage.Options{Disk: simdisk.New(scheduler), Runtime: scheduler.NewProcess(), Limits: storage.GetSmallLimits()})
+	require.NoError(t, err)
+	i := &instance{store: store, config: &config.Node{SigningKey: audit.GenerateNodeKey(1), ClusterSecret: []byte("previous")}}
+	_, err = i.loadSigner()
+	require.NoError(t, err)
+	scheduler.RunFor(time.Second)
+
+	// The fourth release stores only the list.
+	i.config.SigningKey, i.config.ClusterSecret = audit.GenerateNodeKey(1), []byte("changed")
+	_, stored, err := addSigningKey(nil, i.config.SigningKey, i.config.ClusterSecret)
+	require.NoError(t, err)
+	store.SetNodeValue(signingKeysValueName, stored, nil)
+	scheduler.RunFor(time.Second)
+	_, err = i.loadSigner()
+	require.NoError(t, err)
 }
