@@ -109,3 +109,22 @@ func TestUntilIsComparedOnlyWithTheStampOfAnUnstagedDeployment(t *testing.T) {
 	options.Partitions = []control.RestoredPartition{deployedPartition{string(f.catalog.Modules[0].Versions[1].CodeHash)}}
 	require.NoError(t, control.RestoreState(options), "a partition has staged it before until")
 }
+
+// stagingPartition has staged all of its code hashes, and activated the first.
+type stagingPartition struct{ deployedPartition }
+
+func (p stagingPartition) GetActivation(module string) *wire.ActivateModule {
+	return p.deployedPartition[:1].GetActivation(module)
+}
+
+// The original's catalog had the version too: the control group logs a deployment before any partition stages it.
+func TestCutBetweenStagingAndActivationListsAnInactiveVersion(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, control.RestoreState(control.RestoreOptions{
+		Store: f.store, Partitions: []control.RestoredPartition{deployedPartition{"v1"}, stagingPartition{deployedPartition{"v1", "v2"}}},
+	}))
+	f.startLeader()
+	f.scheduler.RunFor(5 * time.Second)
+	f.requireActive([]byte("v1"))
+	require.Len(t, f.catalog.Modules[0].Versions, 2)
+}
