@@ -159,7 +159,7 @@ func TestUndecryptableScopeRecordBlocksNeitherRestoreNorRekey(t *testing.T) {
 	other := blobtest.Open(t, config.BlobStore{URL: l.location.URL, KeyFile: blobtest.NewDirectory(t).KeyFile})
 	require.NoError(t, other.Write(t.Context(), fmt.Sprintf("ledger/scopes/%016x-%020x", time.Now().UnixNano(), 1), []byte("{}")))
 	l.restoreToNode()
-	runCommand(t, 0, "archive", "rekey", "--cluster", l.old.GetClusterFilePath())
+	runCommand(t, 0, "archive", "rekey", "--cluster", l.old.GetClusterFilePath(), "--backup-keys", l.location.KeyFile)
 }
 
 func TestRestartInAnArchiveOutageDoesNotRenewTheHoldOfAnEarlierColdStart(t *testing.T) {
@@ -219,7 +219,7 @@ func TestReplayAndRekeyRefuseACopyFromBeforeARestore(t *testing.T) {
 		return nil
 	})
 	require.Less(t, l.registerAndArchive(restored.client, 0).LogIndex, discarded.LogIndex)
-	for _, command := range [][]string{{"audit", "replay"}, {"archive", "rekey"}} {
+	for _, command := range [][]string{{"audit", "replay"}, {"archive", "rekey", "--backup-keys", l.location.KeyFile}} {
 		command = append(command, "--cluster", restored.clusterFilePath, "--archive")
 		runCommand(t, 0, append(command, l.location.URL)...)
 		result := runCommand(t, 1, append(command, copyPath)...)

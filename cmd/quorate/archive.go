@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/quorumstore"
@@ -195,22 +196,28 @@ func (c *archiveAddKeyCommand) Run() error {
 
 type archiveRekeyCommand struct {
 	archiveSourceFlags
-	UseRetiredKeys bool `help:"Also rewrite objects that a late write has left under a deleted key. Whoever has that key could have forged them."`
+	UseRetiredKeys bool   `help:"Also rewrite objects that a late write has left under a deleted key. Whoever has that key could have forged them."`
+	BackupKeys     string `type:"existingfile" placeholder:"FILE" help:"The key file with which backups in the archive's location are written; by default that of the config."`
 }
 
 func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 	return c.useStore(ctx, func(store *quorumstore.Store) (err error) {
 		locations := slices.Clone(store.GetLocations())
-		if len(c.Archive) == 1 && findForeignKind(ctx, locations[0].Store) == kindArchive {
-			return cmp.Or(rekeyLocations(ctx, locations), checkBackups(ctx, locations[0].Store))
+		for index := 0; index < len(locations) && c.UseRetiredKeys; index++ {
+			for _, prefix := range []string{blobstore.RetiredKeyPrefix, export.RetiredKeyPrefix} {
+				if locations[index].Store, err = locations[index].Store.AddRetiredKeysUnder(ctx, prefix); err != nil {
+					return err
+				}
+			}
 		}
-		if err := store.RequireAllMembers(ctx); err != nil {
+		if len(c.Archive) == 1 && findForeignKind(ctx, locations[0].Store) == kindArchive {
+			return rekeyBackupsBesideArchive(ctx, locations[0])
+		}
+		if err := requireAllLocations(ctx, store); err != nil {
 			return err
 		}
-		for index := 0; index < len(locations) && c.UseRetiredKeys; index++ {
-			if locations[index].Store, err = locations[index].Store.AddRetiredKeys(ctx); err != nil {
-				return err
-			}
+		if err := c.checkBackupKeyFile(ctx, locations); err != nil {
+			return err
 		}
 		store = quorumstore.New(locations, quorumstore.Options{IsReadOnly: true})
 		if err = rekeyLocations(ctx, locations); err == nil {
@@ -218,6 +225,9 @@ func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 		}
 		if err == nil {
 			err = c.checkComplete(ctx, store)
+		}
+		if err == nil {
+			err = requireAllLocations(ctx, store) // One that began to join meanwhile may have copies under an older key.
 		}
 		for index := 0; index < len(locations) && err == nil; index++ {
 			if err = checkBackups(ctx, locations[index].Store); err == nil {
@@ -231,12 +241,65 @@ func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 	})
 }
 
+func requireAllLocations(ctx context.Context, store *quorumstore.Store) error {
+	if err := store.RequireAllMembers(ctx); err != nil {
+		return err
+	}
+	return store.RequireNoGrowth()
+}
+
+func rekeyBackupsBesideArchive(ctx context.Context, location quorumstore.Location) error {
+	err := location.Store.RequireCurrentKeyUnder(ctx, export.RetiredKeyPrefix)
+	if err == nil {
+		err = cmp.Or(rekeyLocations(ctx, []quorumstore.Location{location}), checkBackups(ctx, location.Store))
+	}
+	if err != nil {
+		return err
+	}
+	return location.Store.SaveRetiredKeysUnder(ctx, export.RetiredKeyPrefix)
+}
+
+// checkBackupKeyFile requires that both key files begin with the same key, if a location has an archive and backups that
+// one of them decrypts. The objects do not show whether the other file is the same, or a copy that lacks the new key.
+func (c *archiveRekeyCommand) checkBackupKeyFile(ctx context.Context, locations []quorumstore.Location) error {
+	index := slices.IndexFunc(locations, func(location quorumstore.Location) bool {
+		// A key check that fails for another reason than the key must not skip this one.
+		return !errors.Is(backup.CheckLocation(ctx, location.Store), backup.ErrNoLocation) &&
+			!errors.Is(ledger.CheckKey(ctx, location.Store), blobstore.ErrNotFound) && findForeignKind(ctx, location.Store) == kindNone
+	})
+	if index < 0 {
+		return nil
+	}
+	archiveKeyFile, backupKeyFile := c.ArchiveKeys, c.BackupKeys
+	if len(c.Archive) == 0 || archiveKeyFile == "" {
+		node, err := c.loadNodeConfig()
+		if err != nil {
+			return err
+		}
+		archiveKeyFile, backupKeyFile = cmp.Or(archiveKeyFile, node.Archive.KeyFile), cmp.Or(backupKeyFile, node.Backup.KeyFile)
+	}
+	if backupKeyFile == "" {
+		return newUsageError("%s has an archive and backups, which would both move to the first key of %s; "+
+			"expected the archive's key file there, and that of the backups as --backup-keys", locations[index].URL, archiveKeyFile)
+	}
+	archiveKeys, archiveErr := blobstore.ReadKeys(archiveKeyFile)
+	backupKeys, backupErr := blobstore.ReadKeys(backupKeyFile)
+	if err := cmp.Or(archiveErr, backupErr); err != nil || archiveKeys[0] == backupKeys[0] {
+		return err
+	}
+	return fmt.Errorf("the backups in %s would move to key %s, the first of %s, but %s begins with key %s; put that line first there too, on every node",
+		locations[index].URL, archiveKeys[0].GetID(), archiveKeyFile, backupKeyFile, backupKeys[0].GetID())
+}
+
 func rekeyLocations(ctx context.Context, locations []quorumstore.Location) error {
 	var totalCount, totalRewrittenCount int64
 	defer func() { fmt.Printf("Rewrote %d of %d objects.\n", totalRewrittenCount, totalCount) }()
 	for _, location := range locations {
 		archive, foreignKind := ledger.NewArchive(quorumstore.NewUnchecked(location.Store)), findForeignKind(ctx, location.Store)
 		objectCount, rewrittenCount, err := location.Store.RekeyAll(ctx, func(name string) bool {
+			if name == export.RetiredKeyPrefix {
+				return false
+			}
 			if isBackup := backup.IsObjectName(name); foreignKind == kindBackups && isBackup || foreignKind == kindArchive && !isBackup {
 				fmt.Fprintf(os.Stderr, "Skipping %s, which is under another key file.\n", name)
 				return false

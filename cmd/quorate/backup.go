@@ -93,7 +93,7 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 		}
 	}
 	return c.useWritableStore(ctx, func(store *blobstore.Store) error {
-		options.Store = store
+		options.Store = backup.CurrentKeyStore{Store: store}
 		return createBackup(ctx, file, options)
 	})
 }
@@ -154,7 +154,7 @@ func (c *backupCreateCommand) useWritableStore(ctx context.Context, action func(
 		} else if err != nil && !errors.Is(err, backup.ErrNoLocation) {
 			return err
 		}
-		if err := backup.InitializeLocation(ctx, store); err != nil {
+		if err := backup.InitializeLocation(ctx, backup.CurrentKeyStore{Store: store}); err != nil {
 			return err
 		}
 		if !isKnown {

@@ -16,10 +16,13 @@ const RetiredKeyPrefix = "retired-keys/"
 // ErrRetiredKey accompanies ErrUnknownKey if the store keeps the object's key.
 var ErrRetiredKey = errors.New("that key is retired; if a late write has left the object, run 'quorate archive rekey --use-retired-keys'")
 
+// ErrOutdatedKeyFile means that the key which would encrypt is retired.
+var ErrOutdatedKeyFile = errors.New("expected the current key file")
+
 // readAllKeys returns the keys of the key file, followed by the retired ones that they lead to.
-func (s *Store) readAllKeys(ctx context.Context) ([]Key, error) {
+func (s *Store) readAllKeys(ctx context.Context, prefix string) ([]Key, error) {
 	keys, keysErr := s.keys()
-	names, err := s.List(ctx, RetiredKeyPrefix)
+	names, err := s.List(ctx, prefix)
 	if err := errors.Join(keysErr, err); err != nil {
 		return nil, err
 	}
@@ -44,28 +47,43 @@ func (s *Store) readAllKeys(ctx context.Context) ([]Key, error) {
 
 // SaveRetiredKeys stores every key but the first under the first. It must precede their deletion from the key file.
 func (s *Store) SaveRetiredKeys(ctx context.Context) error {
-	keys, err := s.readAllKeys(ctx)
+	return s.SaveRetiredKeysUnder(ctx, RetiredKeyPrefix)
+}
+
+// SaveRetiredKeysUnder is SaveRetiredKeys for a second key file in one location, whose objects begin with prefix.
+func (s *Store) SaveRetiredKeysUnder(ctx context.Context, prefix string) error {
+	keys, err := s.readAllKeys(ctx, prefix)
 	for index := 1; index < len(keys) && err == nil; index++ {
-		err = s.Write(ctx, RetiredKeyPrefix+keys[index].GetID().String(), keys[index][:])
+		err = s.Write(ctx, prefix+keys[index].GetID().String(), keys[index][:])
 	}
 	return err
 }
 
 // AddRetiredKeys returns a view of s that also decrypts with the retired keys. It needs no Close.
 func (s *Store) AddRetiredKeys(ctx context.Context) (*Store, error) {
-	keys, err := s.readAllKeys(ctx)
+	return s.AddRetiredKeysUnder(ctx, RetiredKeyPrefix)
+}
+
+// AddRetiredKeysUnder is AddRetiredKeys for the keys of SaveRetiredKeysUnder.
+func (s *Store) AddRetiredKeysUnder(ctx context.Context, prefix string) (*Store, error) {
+	keys, err := s.readAllKeys(ctx, prefix)
 	return &Store{s.backend, func() ([]Key, error) { return keys, nil }, s.limits}, err
 }
 
-// RequireCurrentKey returns an error if the store keeps the first key as a retired one.
+// RequireCurrentKey returns ErrOutdatedKeyFile if the store keeps the first key as a retired one.
 func (s *Store) RequireCurrentKey(ctx context.Context) error {
+	return s.RequireCurrentKeyUnder(ctx, RetiredKeyPrefix)
+}
+
+// RequireCurrentKeyUnder is RequireCurrentKey for the keys of SaveRetiredKeysUnder.
+func (s *Store) RequireCurrentKeyUnder(ctx context.Context, prefix string) error {
 	keys, err := s.keys()
 	if err != nil {
 		return err
 	}
-	names, err := s.List(ctx, RetiredKeyPrefix+keys[0].GetID().String())
+	names, err := s.List(ctx, prefix+keys[0].GetID().String())
 	if len(names) > 0 {
-		return fmt.Errorf("the first key of the key file, %s, is retired; expected the current key file", keys[0].GetID())
+		return fmt.Errorf("the first key of the key file, %s, is retired; %w", keys[0].GetID(), ErrOutdatedKeyFile)
 	}
 	return err
 }

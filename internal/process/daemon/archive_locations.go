@@ -1,7 +1,7 @@
 package daemon
 
 // Every node probes the archive's locations, and the leader of the control group repairs them.
-// A second repairer, as after a change of leader, only repeats work.
+// So does one node that can use more of them; see gossip.AccessScores.
 
 import (
 	"context"
@@ -31,6 +31,7 @@ const (
 // maintainLocations returns when ctx ends.
 func (i *instance) maintainLocations(ctx context.Context) {
 	if len(i.config.Archive.OtherLocations) == 0 {
+		i.probeSoleLocation(ctx)
 		return
 	}
 	go i.repairLocations(ctx)
@@ -41,6 +42,7 @@ func (i *instance) maintainLocations(ctx context.Context) {
 			lastProbeTime = time.Now()
 			_ = i.locations.Probe(ctx) // The statuses have the reasons.
 		}
+		i.accessScores.SetOwnScore(computeAccessScore(i.listLocationStates()))
 		for index, status := range i.locations.ListStatuses() {
 			if index == len(loggedStates) {
 				loggedStates = append(loggedStates, quorumstore.StateCurrent)
@@ -72,7 +74,8 @@ func (i *instance) repairLocations(ctx context.Context) {
 		} else if !slices.Equal(states, lastStates) {
 			lastStates, interval = states, minRepairInterval
 		}
-		if time.Since(lastTime) < interval || i.node.GetLeader(group.ControlID) != i.config.ID || !i.successors.HasServingRecord() {
+		isRepairer := i.accessScores.IsRepairer(i.config.ID, i.node.GetLeader(group.ControlID), systemUptime.getUptime())
+		if time.Since(lastTime) < interval || !isRepairer || !i.successors.HasServingRecord() {
 			continue
 		}
 		message := ""
@@ -119,6 +122,15 @@ func (i *instance) listLocationStates() (states []quorumstore.State) {
 		states = append(states, status.State)
 	}
 	return states
+}
+
+// computeAccessScore counts a member twice, since a location that is joining for one node only is its empty mount point.
+func computeAccessScore(states []quorumstore.State) uint32 {
+	score, scoreByState := uint32(1), map[quorumstore.State]uint32{quorumstore.StateCurrent: 2, quorumstore.StateBehind: 2, quorumstore.StateJoining: 1}
+	for _, state := range states {
+		score += scoreByState[state]
+	}
+	return score
 }
 
 func areAllCurrent(states []quorumstore.State) bool {

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -33,6 +34,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/transport"
 	"github.com/nivara-health/quorate/internal/protocol/executor/httpgateway"
 	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/replica/health"
@@ -77,6 +79,9 @@ type instance struct {
 	archive       *checkpoint.Archive
 	ledgerArchive *ledger.Archive
 	locations     *quorumstore.Maintainer
+	accessScores  gossip.AccessScores
+	// isSoleLocationWritable is the result of the last probe of an archive with one location.
+	isSoleLocationWritable atomic.Bool
 	// RecordFounded returns once the archive has the record, or is closed.
 	recordFounded func()
 	successors    *successor.Watch
@@ -214,7 +219,7 @@ func (i *instance) startNode() error {
 		ReadDiskUsage:         newDiskUsageReader(i.config.DataDirectory, i.store.SumRetainedLogBytes),
 		GetAbsenceCount:       i.transport.GetAbsenceCount,
 		GetArchiveLeaseExpiry: i.successors.GetLeaseExpiry, IsAwaitingArchiveCheck: i.successors.IsAwaitingCheck,
-		HasServingRecord: i.successors.HasServingRecord, Backups: i.backups.getLocation(),
+		HasServingRecord: i.successors.HasServingRecord, Backups: i.backups.getLocation(), ArchiveAccessScores: &i.accessScores,
 	}
 	i.configureClock(&nodeConfig)
 	i.telemetry.configureNode(&nodeConfig)

@@ -11,17 +11,17 @@ import (
 )
 
 func (i *instance) assessArchive(zone string) client.ArchiveSurvival {
-	hasOwnLease := i.successors.GetLeaseExpiry() > systemUptime.getUptime()
-	return assessLocations(i.config.Archive.ListLocations(), i.locations.ListStatuses(), hasOwnLease, zone)
+	isSoleUsable := i.successors.GetLeaseExpiry() > systemUptime.getUptime() && i.isSoleLocationWritable.Load()
+	return assessLocations(i.config.Archive.ListLocations(), i.locations.ListStatuses(), isSoleUsable, zone)
 }
 
 // assessLocations reports whether a majority of the locations is intact and outside zone.
 // statuses follows the order of locations, and may end with locations that the config lacks.
-// No node probes a sole location, so hasOwnLease replaces its status.
-func assessLocations(locations []config.BlobStore, statuses []quorumstore.Status, hasOwnLease bool, zone string) client.ArchiveSurvival {
+// A sole location has no status, so isSoleUsable replaces it.
+func assessLocations(locations []config.BlobStore, statuses []quorumstore.Status, isSoleUsable bool, zone string) client.ArchiveSurvival {
 	remainingCount, zonelessCount := 0, 0
 	for index, location := range locations {
-		if location.Zone != zone && (len(statuses) == 1 && hasOwnLease || len(statuses) > 1 && statuses[index].IsIntact()) {
+		if location.Zone != zone && (len(statuses) == 1 && isSoleUsable || len(statuses) > 1 && statuses[index].IsIntact()) {
 			remainingCount++
 			if location.Zone == "" {
 				zonelessCount++

@@ -129,6 +129,11 @@ func (a *Archive) RecordFounded(ctx context.Context, cluster *config.Cluster, no
 	return a.writeOwned(ctx, cluster, getFoundedName(cluster, node))
 }
 
+// ProbeWrite returns nil if the archive of cluster takes a write from node.
+func (a *Archive) ProbeWrite(ctx context.Context, cluster *config.Cluster, node group.NodeID) error {
+	return a.writeOwned(ctx, cluster, quorumstore.ProbePrefix+node.String())
+}
+
 // writeOwned writes an empty object, unless the location fails CheckOwner.
 func (a *Archive) writeOwned(ctx context.Context, cluster *config.Cluster, name string) error {
 	return a.usePinned(ctx, func(pinned *Archive) error {

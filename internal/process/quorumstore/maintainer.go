@@ -11,11 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
-// probePrefix is followed by a node's name. That node overwrites the object to learn whether a location takes writes.
-const probePrefix = maintenancePrefix + "probes/"
+// ProbePrefix is followed by a node's name. That node overwrites the object to learn whether a location takes writes.
+const ProbePrefix = maintenancePrefix + "probes/"
 
 // Content is what a Maintainer must know of the objects.
 type Content interface {
@@ -73,7 +74,7 @@ func (m *Maintainer) Probe(ctx context.Context) error {
 		call: func(ctx context.Context, index int, store *blobstore.Store) (cursor, error) {
 			m.store.recordShortRequest(index)
 			if m.voter != "" && len(s.view.sets) > 0 && m.store.isWriteProbeDue(index) {
-				if err := m.store.recordWrite(index, store.Write(ctx, probePrefix+m.voter, nil)); err != nil {
+				if err := m.store.recordWrite(index, store.Write(ctx, ProbePrefix+m.voter, nil)); err != nil {
 					return cursor{}, err
 				}
 			}
@@ -116,6 +117,16 @@ func (m *Maintainer) RepairAll(ctx context.Context) error {
 		return err
 	}
 	return m.compareMembers(ctx, true, nil)
+}
+
+// RequireNoGrowth returns an error if a Store with one location finds that the nodes have begun to copy it to others.
+// It follows RequireAllMembers, which lists the records.
+func (s *Store) RequireNoGrowth() error {
+	if current, _ := s.getView(); len(s.locations) == 1 && len(current.sets) > 0 {
+		return fmt.Errorf("the archive is growing to %d locations, of which 1 is given; expected all of them once they have joined "+
+			"or, if no node's config has others any more, delete its directory %s", config.ReplicatedLocationCount, recordPrefix)
+	}
+	return nil
 }
 
 // RequireAllMembers returns an error unless the configured locations are exactly the members, and all answer.

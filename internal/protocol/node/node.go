@@ -113,6 +113,8 @@ type Config struct {
 	IsAwaitingArchiveCheck func() bool
 	// HasServingRecord, if set, is passed on to the peers; see HasPeerServingRecord.
 	HasServingRecord func() bool
+	// ArchiveAccessScores, if set, is exchanged with the peers.
+	ArchiveAccessScores *gossip.AccessScores
 	// WrapOutbox, if set, lets a simulation intercept each executor's calls to its partition.
 	WrapOutbox func(executor.Outbox) executor.Outbox
 }

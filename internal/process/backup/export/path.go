@@ -35,6 +35,8 @@ const (
 	PartPrefix     = rootPrefix + "parts/"
 	// RestorePrefix is followed by the time of a restore, "-" and the name of its backup.
 	RestorePrefix = rootPrefix + "restores/"
+	// RetiredKeyPrefix replaces blobstore.RetiredKeyPrefix beside an archive with another key file.
+	RetiredKeyPrefix = rootPrefix + "retired-keys/"
 )
 
 // MakePartName returns the name of the object with a group's part number index.

@@ -58,6 +58,8 @@ type Config struct {
 	GetOwnArchiveLeaseExpiry func() time.Duration
 	HasServingRecord         func() bool
 	HasArchiveAccess         func() bool
+	// AccessScores may be nil.
+	AccessScores *AccessScores
 
 	OnLeaderChange func()
 	OnStalling     func()
@@ -213,6 +215,7 @@ func (g *Gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbea
 		ProcessId: heartbeat.ProcessId, UptimeNanos: heartbeat.UptimeNanos, UnixNanos: reading.UnixNanos, Stepped: reading.IsStepped,
 		IsUntrusted: reading.IsUntrusted, IsRestarting: g.restartCount > 0, ArchiveLeaseNanos: int64(g.GetRemainingArchiveLease()),
 		DedupRetentionNanos: int64(g.OwnRetention), HasServingRecord: g.HasServingRecord != nil && g.HasServingRecord(),
+		ArchiveAccessScore: g.AccessScores.getOwnScore(),
 	}
 	if peer := g.findPeer(from); peer != nil {
 		peer.heartbeat, peer.receivedAt = heartbeat, g.Loop.GetElapsed()
@@ -249,6 +252,7 @@ func (g *Gossiper) handleClockReply(from group.NodeID, reply *nodepb.ClockReply)
 	if reply.HasServingRecord {
 		g.hasPeerServingRecord.Store(true)
 	}
+	g.AccessScores.recordPeerScore(from, reply.ArchiveAccessScore, time.Duration(reply.UptimeNanos))
 	g.adoptArchiveLease(time.Duration(reply.UptimeNanos), time.Duration(reply.ArchiveLeaseNanos))
 	g.Guard.RecordReading(from, time.Duration(reply.UptimeNanos), clockguard.Reading{
 		UnixNanos: reply.UnixNanos, IsStepped: reply.Stepped, IsUntrusted: reply.IsUntrusted,

@@ -1044,8 +1044,10 @@ type ClockReply struct {
 	HasServingRecord bool `protobuf:"varint,31,opt,name=has_serving_record,json=hasServingRecord,proto3" json:"has_serving_record,omitempty"`
 	// From the sender's config.
 	DedupRetentionNanos int64 `protobuf:"varint,40,opt,name=dedup_retention_nanos,json=dedupRetentionNanos,proto3" json:"dedup_retention_nanos,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// See gossip.AccessScores.
+	ArchiveAccessScore uint32 `protobuf:"varint,32,opt,name=archive_access_score,json=archiveAccessScore,proto3" json:"archive_access_score,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClockReply) Reset() {
@@ -1144,6 +1146,13 @@ func (x *ClockReply) GetHasServingRecord() bool {
 func (x *ClockReply) GetDedupRetentionNanos() int64 {
 	if x != nil {
 		return x.DedupRetentionNanos
+	}
+	return 0
+}
+
+func (x *ClockReply) GetArchiveAccessScore() uint32 {
+	if x != nil {
+		return x.ArchiveAccessScore
 	}
 	return 0
 }
@@ -1411,7 +1420,7 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x12#\n" +
 	"\rcurrent_nodes\x18\x04 \x03(\rR\fcurrentNodes\x12I\n" +
 	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\x12*\n" +
-	"\x11current_non_voter\x18\x14 \x01(\rR\x0fcurrentNonVoter\"\x9d\x03\n" +
+	"\x11current_non_voter\x18\x14 \x01(\rR\x0fcurrentNonVoter\"\xcf\x03\n" +
 	"\n" +
 	"ClockReply\x12\x1d\n" +
 	"\n" +
@@ -1425,7 +1434,8 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\ris_restarting\x18x \x01(\bR\fisRestarting\x12.\n" +
 	"\x13archive_lease_nanos\x18\x1e \x01(\x03R\x11archiveLeaseNanos\x12,\n" +
 	"\x12has_serving_record\x18\x1f \x01(\bR\x10hasServingRecord\x122\n" +
-	"\x15dedup_retention_nanos\x18( \x01(\x03R\x13dedupRetentionNanos\"D\n" +
+	"\x15dedup_retention_nanos\x18( \x01(\x03R\x13dedupRetentionNanos\x120\n" +
+	"\x14archive_access_score\x18  \x01(\rR\x12archiveAccessScore\"D\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"Z\n" +

@@ -433,6 +433,7 @@ func (m *ClockReply) CloneVT() *ClockReply {
 	r.ArchiveLeaseNanos = m.ArchiveLeaseNanos
 	r.HasServingRecord = m.HasServingRecord
 	r.DedupRetentionNanos = m.DedupRetentionNanos
+	r.ArchiveAccessScore = m.ArchiveAccessScore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1557,6 +1558,13 @@ func (m *ClockReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ArchiveAccessScore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveAccessScore))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HasServingRecord {
 		i--
 		if m.HasServingRecord {
@@ -2217,6 +2225,9 @@ func (m *ClockReply) SizeVT() (n int) {
 	}
 	if m.HasServingRecord {
 		n += 3
+	}
+	if m.ArchiveAccessScore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveAccessScore))
 	}
 	if m.DedupRetentionNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DedupRetentionNanos))
@@ -4753,6 +4764,25 @@ func (m *ClockReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasServingRecord = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveAccessScore", wireType)
+			}
+			m.ArchiveAccessScore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveAccessScore |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DedupRetentionNanos", wireType)
@@ -7614,6 +7644,25 @@ func (m *ClockReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasServingRecord = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveAccessScore", wireType)
+			}
+			m.ArchiveAccessScore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveAccessScore |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DedupRetentionNanos", wireType)
