@@ -1099,10 +1099,12 @@ A second model has read these changes, and found each as strict as before.
 | `TestLockedEntityDelaysOnlyItsOwnLostPayment` and `TestRestoredClusterDoesNotKnowTheGatewaysOfItsLostHistory` call changed signatures | Their assertions are the same. |
 
 `TestListOfPendingIntentsHasThoseOfEveryEarlierReceipt` requires the logged intent and `awaits_outcome` during a stranded lock, [instead of a refusal](bugs/effect_list_trails_receipt.md). No second model has read that.
+
+## Backups and key rotation
+
+No second model has read these changes.
+
 | Change | Reason |
 |---|---|
-| `TestLargeSegmentsWaitForTheMemoryOfEarlierWrites` is deleted | Its semaphore is gone. The queue of unwritten segments has the same 64 MiB for every write, and `TestLeadersOfANodeShareABudgetForUnwrittenSegments` covers it. |
-| `flow`'s model passes the request to `RecordAnswer` | The signature has changed. All its requests have one caller, as before. |
-| `countReceipts`, `TestHeldRequestsAreBounded` and `TestUnfinishedQueriesAreBoundedForATenantAndForTheNode` | Each has one more assertion. |
 | `TestRestoreRefusesABackupOfDisksOlderThanTheArchive` starts the old disks with the fourth release | This build neither serves nor completes a backup after a cold start without its archive, so only an earlier one writes such a backup. The assertions are the same. |
 | Tests of `backup prune`, `backup delete`, and of `archive rekey` beside backups pass the archive or `--backup-keys` | The commands require them now. The simulator and the node's tests accept every history. |
