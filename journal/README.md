@@ -103,6 +103,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [silent-voters](silent-voters.md): Snapshots while a voter is dead
 - [rebuild](rebuild.md): Rebuilding and starting a large replica
 - [retained-log](retained-log.md): Catching up at the cost of the absence
+- [resumed-transfers](resumed-transfers.md): Continuing a snapshot after a restart of either end
 - [catch-up-throttle](catch-up-throttle.md): Throttling catch-up and snapshots (partly reverted)
 - [divergence](divergence.md): Divergence detection
 - [value-checksums](value-checksums.md): Checksums on stored values

@@ -1108,3 +1108,5 @@ No second model has read these changes.
 |---|---|
 | `TestRestoreRefusesABackupOfDisksOlderThanTheArchive` starts the old disks with the fourth release | This build neither serves nor completes a backup after a cold start without its archive, so only an earlier one writes such a backup. The assertions are the same. |
 | Tests of `backup prune`, `backup delete`, and of `archive rekey` beside backups pass the archive or `--backup-keys` | The commands require them now. The simulator and the node's tests accept every history. |
+
+`startSlowTransfer` counts only the transfers that begin at the first row, since a [resumed one](resumed-transfers.md) has a new ID. No second model has read that change.

@@ -42,7 +42,6 @@ At 1,500 a second, an absence of 30 s cost no snapshot, and a p99 of 182 ms agai
 With an empty disk at a round trip of 300 ms, a partition of 1 GB was installed after 14 s, while its sender logged 45 MB a second. Before, every attempt was abandoned.
 
 ## Not done
-- A snapshot [starts again](bugs/snapshot_restarts_with_either_end.md) after a restart of either end. The sender's view of the rows and the receiver's last batch are not durable.
 - A relocation's staged copies are forgotten at a restart, and it begins again. That delays the release of disk space, but no replica's catch-up.
 
 ## What failed

@@ -7,7 +7,7 @@
 **Cause.** The window was 8 chunks of 256 KiB at any round trip. The log after the snapshot held back the node's whole write-ahead log, so the other partitions' entries counted toward its bound of 2 GiB. The next upload began at the first row.
 
 **Fix.** The window follows bandwidth times round trip, up to 32 MiB. The log after a snapshot moves to [its group's own files](../retained-log.md), so only that group's entries count.
-A silent transfer is kept for as long as it has taken so far. A snapshot still starts again after a restart of either end.
+A silent transfer is kept for as long as it has taken so far.
 
 **Cost.** Up to 32 MiB of memory for an upload, instead of 2.
 

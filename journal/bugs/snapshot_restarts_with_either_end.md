@@ -1,17 +1,12 @@
-# A snapshot starts again when either end restarts
+# A snapshot started again when either end restarted
 
-`snapshot_restarts_with_either_end`. **Open.** **Found by** the author of the [retained log](../retained-log.md), by reading.
+`snapshot_restarts_with_either_end`. **Found by** the author of the [retained log](../retained-log.md), by reading.
 
-**How it shows.** A restart of the sender or the receiver begins a new transfer. Nothing is lost, but a large replica stays behind while restarts recur.
+**How it showed.** A restart of the sender or the receiver began a new transfer. Nothing was lost, but a large replica stayed behind while restarts recurred.
 
-**Cause.** The sender reads a view of the engine, which ends with its process. The receiver's batches are not durable, and a start deletes their generation.
+**Cause.** The sender read a view of the engine, which ended with its process. The receiver's batches were not durable, and a start deleted their generation.
 
-**What a fix needs.** A durable view on the sender, and a durable cursor and hash on the receiver. Neither was tried. On paper:
+**Fix.** Every replica keeps the snapshot's state by an undo history, and the receiver saves its progress. Any leader [sends the rest](../resumed-transfers.md), which also has the cost and the limits.
 
-| Design | Obstacle |
-|---|---|
-| Every replica keeps the snapshot's position by its undo history, as for a confirmed checkpoint | That history ends at 512 MiB, which a loaded group writes long before a large transfer ends. |
-| The receiver keeps its rows, and gets only the ranges whose hashes differ | Under load, nearly every range of entities has changed. |
-| The receiver keeps its rows, and gets the redo history for them and the newer state beyond them | The most promising. That history may reach half of the state, and the state hash checks the sum. But backups release its marks, and an unfinished import's segment files have no manifest, so a start deletes them. |
-
-**Test.** `TestTransferContinuesAfterARestart` in `internal/protocol/replica` is an expected failure. It requires that the group recovers.
+**Test.** `TestTransferContinuesAfterARestart`, `TestTransferFinishesWhileEitherEndLosesPower` and `TestTransferBeginsAgainIfItsRestIsNotConfirmed` in `internal/protocol/replica`,
+and `TestResumedInstallHasTheRowsOfItsPosition` in `internal/protocol/storage`.

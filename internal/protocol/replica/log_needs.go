@@ -45,7 +45,7 @@ func (n *logNeeds) tickLeader(m *member, log *storage.Log) {
 		if matchIndex := getMatchIndex(m.node, peer.raftID); matchIndex != 0 {
 			n.peerIndexes[peer.node] = matchIndex
 		}
-		if index := cmp.Or(n.peerIndexes[peer.node], n.inheritedIndex); index+1 >= firstIndex {
+		if index := cmp.Or(n.peerIndexes[peer.node], n.inheritedIndex); index+1 >= firstIndex && !m.leadership.sender.NeedsSnapshot(peer.node) {
 			lowestIndex = min(lowestIndex, index)
 		}
 	}

@@ -82,6 +82,7 @@ func newMember(r *Replica, configuration *replicapb.Configuration, resumed *repl
 	m.election = election.NewTimer(r.config.NodeID, r.config.RaftLoop, &r.health, m.roundTrips, electionHost{r, m})
 	m.receiver = snapshot.NewReceiver(&r.snapshotConfig, transferHost{r, m})
 	m.transfers.retention.Config = &r.snapshotConfig
+	m.transfers.retention.ReleaseLog()
 	m.setConfiguration(configuration)
 	return m
 }

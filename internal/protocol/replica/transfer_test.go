@@ -24,24 +24,31 @@ type slowTransfer struct {
 	*testCluster
 	receiver      *machine
 	chunkInterval time.Duration
-	// transfers has the term and ID of each transfer that has begun.
+	// transfers has the term and ID of each transfer that has begun at the first row.
 	transfers map[[2]uint64]bool
 }
 
 // startSlowTransfer begins a transfer of about 30 s, in which the replicas write several times their logs' limit.
-func startSlowTransfer(t *testing.T) *slowTransfer {
-	c := &slowTransfer{testCluster: startCluster(t, 5), chunkInterval: 2 * time.Second, transfers: map[[2]uint64]bool{}}
-	c.receiver = c.machines[4]
+func startSlowTransfer(t *testing.T) *slowTransfer { return startSlowTransferAmong(t, 5) }
+
+func startSlowTransferAmong(t *testing.T, machineCount int) *slowTransfer {
+	c := &slowTransfer{testCluster: startCluster(t, machineCount), chunkInterval: 2 * time.Second, transfers: map[[2]uint64]bool{}}
+	c.receiver = c.machines[machineCount-1]
 	c.RunFor(10 * time.Second)
 	c.receiver.replaceDisk(nil)
 	c.receiver.startProcess()
 	var nextChunkTime time.Duration
+	isResumed := map[[2]uint64]bool{}
 	c.dropMessage = func(_, _ group.NodeID, envelope *replicapb.Envelope) bool {
 		chunk := envelope.SnapshotChunk
+		id := [2]uint64{chunk.GetTerm(), chunk.GetTransferId()}
 		if chunk.GetSequence() == 0 {
+			isResumed[id] = chunk.GetResumePoint() != nil
 			return false
 		}
-		c.transfers[[2]uint64{chunk.Term, chunk.TransferId}] = true
+		if !isResumed[id] {
+			c.transfers[id] = true
+		}
 		if c.GetElapsed() < nextChunkTime {
 			return true
 		}

@@ -35,9 +35,11 @@ func (c *checkpoint) writeBatch(store *Store, id group.ID, next summary) (summar
 	changes := changeCollector{
 		store: store, prefix: prefix, checkpoint: c, summary: &next, files: c.segments.CompareWith(next.segments), lastLedgerKeys: map[byte][]byte{},
 		redo: next.redo.newWriter(store, prefix, redoTag, math.MaxUint64), undo: next.undo.newWriter(store, prefix, undoTag, uint64(limits.HistoryBytes)),
+		transfer: next.transfer.newWriter(store, prefix, transferTag, uint64(limits.HistoryBytes)),
 	}
 	defer changes.redo.discardBlocks()
 	defer changes.undo.discardBlocks()
+	defer changes.transfer.discardBlocks()
 	if err := changes.collectChanges(); err != nil {
 		return next, store.recordFault(err)
 	}
@@ -45,17 +47,20 @@ func (c *checkpoint) writeBatch(store *Store, id group.ID, next summary) (summar
 	// Changes that outgrow half the state save a backup little. A size that is not known may be negative.
 	addRedo := next.redo.addBlocks(&changes.redo, uint64(max(int64(limits.HistoryBytes), int64(next.sum.byteCount)/2)))
 	addUndo := next.undo.addBlocks(&changes.undo, uint64(limits.HistoryBytes))
-	if err := errors.Join(changes.redo.commitOverflow(), changes.undo.commitOverflow()); err != nil {
+	addTransfer := next.transfer.addBlocks(&changes.transfer, uint64(limits.HistoryBytes))
+	if err := errors.Join(changes.redo.commitOverflow(), changes.transfer.commitOverflow(), changes.undo.commitOverflow()); err != nil {
 		return next, err
 	}
 
-	batch := store.engine.NewSortedBatch(c.rows.CountBytes() + len(manifest.Tail) + changes.redo.bufferedBytes + changes.undo.bufferedBytes)
+	batch := store.engine.NewSortedBatch(c.rows.CountBytes() + len(manifest.Tail) + changes.redo.bufferedBytes +
+		changes.transfer.bufferedBytes + changes.undo.bufferedBytes)
 	for start, end := range c.rows.GetDeletedRanges() {
 		batch.DeleteRange(prefix.encodeKey(nil, start), prefix.encodeKey(nil, end))
 	}
 	next.addMarkerToBatch(batch, id, manifest)
 	c.addRowsToBatch(batch, prefix)
 	addRedo(batch)
+	addTransfer(batch)
 	addUndo(batch)
 	return next, store.commitBatch(batch)
 }

@@ -1,7 +1,7 @@
 package storage
 
 // A checkpoint is reduced to a sequence of changes, each of which takes one key from its value to another. The state
-// hash, the verification pass and both histories follow from that one sequence. It is computed on the loop that writes
+// hash, the verification pass and the histories follow from that one sequence. It is computed on the loop that writes
 // the checkpoint, so a hot row is hashed twice for each checkpoint, and a short-lived one never.
 
 import (
@@ -18,12 +18,12 @@ var stepSkipDeletedRows = probe.NewStep("storage.skip_deleted_rows")
 
 // changeCollector applies the changes of one checkpoint to a summary. The engine must not have that checkpoint yet.
 type changeCollector struct {
-	store      *Store
-	prefix     statePrefix
-	checkpoint *checkpoint
-	summary    *summary
-	files      segment.Difference
-	redo, undo historyWriter
+	store                *Store
+	prefix               statePrefix
+	checkpoint           *checkpoint
+	summary              *summary
+	files                segment.Difference
+	redo, undo, transfer historyWriter
 	// deletedBytes counts what range deletions have read.
 	deletedBytes int
 	// lastLedgerKeys caches the engine's last key of each kind of ledger record, by the key's second byte.
@@ -70,6 +70,7 @@ func (c *changeCollector) addChange(key, previous, value []byte) {
 func (c *changeCollector) replaceValue(key, previous, value []byte) {
 	c.pacer.RecordStep()
 	c.undo.addWrite(key, previous)
+	c.transfer.addWrite(key, previous)
 	added, u := sumRow(key, value).subtractSum(sumRow(key, previous)), c.summary
 	if u.sum = u.sum.addSum(added); len(u.pass.cursor) > 0 && bytes.Compare(key, u.pass.cursor) < 0 {
 		u.pass.sum = u.pass.sum.addSum(added)
@@ -91,8 +92,9 @@ func (c *changeCollector) deleteRange(start, end []byte, scan func(visitFunc) er
 		}
 		stepSkipDeletedRows.Record()
 		u := c.summary
-		u.isSumKnown, u.pass, u.undo.marks = false, verificationPass{}, nil
+		u.isSumKnown, u.pass, u.undo.marks, u.transfer.marks = false, verificationPass{}, nil, nil
 		c.undo.discardBlocks()
+		c.transfer.discardBlocks()
 		u.revision++
 		return false
 	}))

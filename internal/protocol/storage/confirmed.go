@@ -35,6 +35,7 @@ func (s *State) publishConfirmed() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.confirmed, s.retainedIndex = s.summary.getConfirmed(), s.summary.getRetainedIndex()
+	s.transferMarks = s.summary.transfer.marks
 }
 
 // GetConfirmedCheckpoint is safe for concurrent use. isRetaining is also true while a candidate awaits its confirmation.

@@ -25,8 +25,9 @@ const (
 	operationDeleteRange = 2
 
 	// A block's key is keySpaceEnd, one of these, and its number (8).
-	redoTag = 'r'
-	undoTag = 'u'
+	redoTag     = 'r'
+	undoTag     = 'u'
+	transferTag = 't'
 
 	// maxMarkCount bounds a marker. The oldest mark stays, since it is the one that is known to be needed.
 	maxMarkCount = 8
@@ -39,7 +40,7 @@ type historyMark struct {
 	position Position
 	// nextBlock and byteCount are the history's at that time.
 	nextBlock, byteCount uint64
-	// hash is set with isConfirmed.
+	// hash is set with isConfirmed, and in the marks of transfers.
 	hash        uint64
 	isConfirmed bool
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/yield"
@@ -37,11 +38,20 @@ type Install struct {
 	// segments receives every row, and returns those that belong in the engine. manifest is set once it is finished.
 	segments *segment.Import
 	manifest segment.Manifest
+	// position is zero unless the Install can be resumed. isSaved is true once the engine has its progress, last as of saveTime.
+	position Position
+	isSaved  bool
+	saveTime time.Duration
 }
 
 // BeginInstall is safe for concurrent use. The caller must finish or abort the Install.
 func (s *State) BeginInstall() *Install {
-	generation := s.lastGeneration.Add(1)
+	install := s.newInstall(s.lastGeneration.Add(1))
+	s.DiscardSuspendedInstall()
+	return install
+}
+
+func (s *State) newInstall(generation uint32) *Install {
 	install := &Install{store: s.store, generation: generation, prefix: newStatePrefix(s.id, generation)}
 	install.segments = s.store.segments.NewImport(install.writeRow)
 	return install
@@ -81,7 +91,11 @@ func (i *Install) WriteChunk(chunk []byte) error {
 	}
 	i.sequence++
 	i.digest.AddChunk(chunk)
-	if i.isComplete, i.batchBytes = isLast, i.batchBytes+len(chunk); isLast || i.batchBytes >= installBatchBytes {
+	i.isComplete, i.batchBytes = isLast, i.batchBytes+len(chunk)
+	if !isLast && i.isSaveDue() {
+		return i.saveProgress()
+	}
+	if isLast || i.batchBytes >= installBatchBytes {
 		return i.commitRows()
 	}
 	return nil
@@ -151,6 +165,9 @@ func (s *State) commitInstall(install *Install, marker stateMarker) error {
 	installed.pass.endUnixNanos = s.store.commitLoop.GetUnixNanos()
 	batch := s.store.engine.NewBatch(0)
 	installed.addMarkerToBatch(batch, s.id, install.manifest)
+	if install.isSaved {
+		batch.Delete(install.prefix.encodeProgressKey())
+	}
 	s.prefix.deleteAll(batch)
 	if err := s.store.commitBatch(batch); err != nil {
 		return err

@@ -44,6 +44,8 @@ type Limits struct {
 	HistoryBytes, HistoryBlockBytes int
 	// HistoryBufferBytes is how much of each history a checkpoint keeps in memory.
 	HistoryBufferBytes int
+	// InstallSaveInterval is the period at which the received part of a snapshot is made durable.
+	InstallSaveInterval time.Duration
 }
 
 // GetSmallLimits returns limits under which a few hundred entries cause
@@ -70,6 +72,7 @@ func GetSmallLimits() Limits {
 		DeletedBytes:         32 << 10,
 		HistoryBlockBytes:    512,
 		HistoryBufferBytes:   1 << 10,
+		InstallSaveInterval:  time.Nanosecond,
 	}
 }
 
@@ -99,6 +102,7 @@ func (l Limits) applyDefaults() Limits {
 		HistoryBytes:         cmp.Or(l.HistoryBytes, 512<<20),
 		HistoryBlockBytes:    cmp.Or(l.HistoryBlockBytes, 64<<10),
 		HistoryBufferBytes:   cmp.Or(l.HistoryBufferBytes, 8<<20),
+		InstallSaveInterval:  cmp.Or(l.InstallSaveInterval, 5*time.Second),
 	}
 }
 

@@ -111,7 +111,7 @@ func (s *Store) load() error {
 			return err
 		}
 	}
-	if err := s.segments.Reconcile(); err != nil {
+	if err := s.segments.Reconcile(s.listSuspendedImports()...); err != nil {
 		return err
 	}
 	if err := s.verifySegments(); err != nil {
@@ -123,7 +123,7 @@ func (s *Store) load() error {
 	return s.loadRetainedFiles()
 }
 
-// loadStates reads each group's marker, and deletes the generations that interrupted installations left behind.
+// loadStates reads each group's marker, and deletes the generations that interrupted installations left behind, unless they can be resumed.
 func (s *Store) loadStates() error {
 	var unusedPrefixes []statePrefix
 	storedKeys := s.engine.CaptureKeys()
@@ -145,8 +145,14 @@ func (s *Store) loadStates() error {
 			start = slices.Concat(key, []byte{0})
 		default:
 			prefix := statePrefix(key)
-			if prefix != s.getOrCreateGroup(prefix.getGroup()).state.prefix {
-				unusedPrefixes = append(unusedPrefixes, prefix)
+			if state := s.getOrCreateGroup(prefix.getGroup()).state; prefix != state.prefix {
+				isKept, err := state.loadSuspendedInstall(prefix)
+				if err != nil {
+					return err
+				}
+				if !isKept {
+					unusedPrefixes = append(unusedPrefixes, prefix)
+				}
 			}
 			start = prefix.getEnd()
 		}
@@ -162,7 +168,10 @@ func (s *Store) deleteGenerations(prefixes []statePrefix) error {
 	for _, unused := range prefixes {
 		unused.deleteAll(batch)
 	}
-	return s.commitBatch(batch)
+	if err := s.commitBatch(batch); err != nil {
+		return err
+	}
+	return s.engine.Flush() // Their saved progress must not outlive their segment files, whose numbers are used again.
 }
 
 func (s *Store) loadMarker(id group.ID, encoded []byte, storedKeys disk.KeySet) error {
@@ -177,7 +186,8 @@ func (s *Store) loadMarker(id group.ID, encoded []byte, storedKeys disk.KeySet) 
 		return fmt.Errorf("group %d: %w", id, err)
 	}
 	state.loadSummary(loaded)
-	return errors.Join(state.deleteUnnamedBlocks(&loaded.redo, redoTag), state.deleteUnnamedBlocks(&loaded.undo, undoTag))
+	return errors.Join(state.deleteUnnamedBlocks(&loaded.redo, redoTag), state.deleteUnnamedBlocks(&loaded.undo, undoTag),
+		state.deleteUnnamedBlocks(&loaded.transfer, transferTag))
 }
 
 // reconcileLogs makes each log continue its group's state. It checks all

@@ -200,6 +200,7 @@ func (s *Store) loadRetainedFiles() error {
 			}
 			files = slices.Delete(files, first, end)
 		}
+		g.log.retained.snapshotIndex = g.state.GetOldestTransferIndex()
 	}
 	// A later file could get the name of one of these.
 	for _, f := range files {

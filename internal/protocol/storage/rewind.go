@@ -29,20 +29,31 @@ func (s *Snapshot) RewindToConfirmed() (ConfirmedCheckpoint, error) {
 	if confirmed == (ConfirmedCheckpoint{}) {
 		return confirmed, nil
 	}
-	s.Position, s.isRewound = confirmed.Position, true
+	return confirmed, s.rewindToMark(undoTag, &s.summary.undo, 0)
+}
+
+// blockRange names the blocks in [first, end) of the history with tag.
+type blockRange struct {
+	tag        byte
+	first, end uint64
+}
+
+func (s *Snapshot) rewindToMark(tag byte, undo *history, markIndex int) error {
+	mark := undo.marks[markIndex]
+	s.Position, s.isRewound, s.undoBlocks = mark.position, true, blockRange{tag, mark.nextBlock, undo.nextBlock}
 	s.state.store.rewoundCount.Add(1)
-	return confirmed, s.loadUndoWindow(nil)
+	return s.loadUndoWindow(s.nextKey)
 }
 
 // loadUndoWindow needs twice the window's size while it runs. The rewound Snapshots of a node share eight history buffers.
 func (s *Snapshot) loadUndoWindow(start []byte) error {
-	store, undo := s.state.store, &s.summary.undo
+	store, undo := s.state.store, s.undoBlocks
 	bufferBytes := store.limits.HistoryBufferBytes
 	maxBytes := min(max(8*bufferBytes/int(max(store.rewoundCount.Load(), 1)), bufferBytes/2), 4*bufferBytes)
 	s.undone = undoWindow{start: bytes.Clone(start), end: keySpaceEnd}
 	w := &s.undone
 	var decodeErr error
-	_, err := s.scanBlocks(undoTag, undo.marks[0].nextBlock, undo.nextBlock, func(block []byte) bool {
+	_, err := s.scanBlocks(undo.tag, undo.first, undo.end, func(block []byte) bool {
 		decodeErr = visitOperations(block, func(_ byte, key, value []byte) {
 			if s.pacer.RecordStep(); w.containsKey(key) {
 				w.rows = append(w.rows, undoneRow{bytes.Clone(key), bytes.Clone(value)})

@@ -23,6 +23,8 @@ type Marks struct {
 	BaseIndex uint64
 	// IsCandidate keeps its state for State.ConfirmCheckpoint.
 	IsCandidate bool
+	// IsTransfer keeps its state and hash for Snapshot.RewindToResumePoint, unless the hash is unknown.
+	IsTransfer bool
 }
 
 // Snapshot reads a State as of Position, from any one loop.
@@ -44,6 +46,7 @@ type Snapshot struct {
 	// skippedChunk is the buffer that SkipChunk reuses.
 	skippedChunk                  []byte
 	undone                        undoWindow
+	undoBlocks                    blockRange
 	isOpened, isRewound, isClosed bool
 }
 
@@ -90,6 +93,10 @@ func (s *State) addMarks(marks Marks) {
 	}
 	if marks.IsCandidate {
 		u.undo.addMark(u.marker.applied)
+	}
+	if marks.IsTransfer && u.isSumKnown && u.transfer.findMark(u.marker.applied) < 0 {
+		u.transfer.addMark(u.marker.applied)
+		u.transfer.marks[len(u.transfer.marks)-1].hash = u.sum.hash
 	}
 	if marks != (Marks{}) {
 		s.noteSummaryChange()

@@ -69,6 +69,10 @@ type State struct {
 	// confirmed and retainedIndex are those of summary.
 	confirmed     ConfirmedCheckpoint
 	retainedIndex uint64
+	// transferMarks are those of summary.
+	transferMarks []historyMark
+	// suspended is nil, or an Install that a later transfer may resume.
+	suspended *Install
 }
 
 // attachment is one period between OpenGroup and Close.

@@ -24,11 +24,13 @@ type summary struct {
 	pass     verificationPass
 	// redo leads from each backup's position to the present, and undo from the present to each checkpoint that may be confirmed.
 	redo, undo history
+	// transfer is an undo history for the positions of snapshot transfers, which outlast many confirmed checkpoints.
+	transfer history
 }
 
 func (u *summary) encodeSummary() *storagepb.StateSummary {
 	return &storagepb.StateSummary{
-		Sum: u.sum.encodeSum(), IsSumKnown: u.isSumKnown, Redo: u.redo.encodeHistory(), Undo: u.undo.encodeHistory(),
+		Sum: u.sum.encodeSum(), IsSumKnown: u.isSumKnown, Redo: u.redo.encodeHistory(), Undo: u.undo.encodeHistory(), Transfer: u.transfer.encodeHistory(),
 		PassCursor: u.pass.cursor, PassSum: u.pass.sum.encodeSum(), PassEndUnixNanos: u.pass.endUnixNanos,
 	}
 }
@@ -37,7 +39,7 @@ func (u *summary) encodeSummary() *storagepb.StateSummary {
 func decodeSummary(record *storagepb.StateSummary) summary {
 	return summary{
 		sum: decodeRowSum(record.GetSum()), isSumKnown: record.GetIsSumKnown(),
-		redo: decodeHistory(record.GetRedo()), undo: decodeHistory(record.GetUndo()),
+		redo: decodeHistory(record.GetRedo()), undo: decodeHistory(record.GetUndo()), transfer: decodeHistory(record.GetTransfer()),
 		pass: verificationPass{bytes.Clone(record.GetPassCursor()), decodeRowSum(record.GetPassSum()), record.GetPassEndUnixNanos()},
 	}
 }

@@ -69,7 +69,7 @@ func (x DigestReport_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DigestReport_Status.Descriptor instead.
 func (DigestReport_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Envelope is the payload of every message between the replicas of a group.
@@ -1114,8 +1114,12 @@ type SnapshotChunk struct {
 	StateDigest uint64 `protobuf:"fixed64,10,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
 	// Set with sequence 1.
 	EstimatedKeyCount uint32 `protobuf:"varint,11,opt,name=estimated_key_count,json=estimatedKeyCount,proto3" json:"estimated_key_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set with sequence 0 if the receiver may answer with a ResumePoint. Otherwise it discards the rows of an earlier transfer.
+	AcceptsResumePoint bool `protobuf:"varint,12,opt,name=accepts_resume_point,json=acceptsResumePoint,proto3" json:"accepts_resume_point,omitempty"`
+	// Set with sequence 0 if the chunks, and state_digest, cover only the rows after it.
+	ResumePoint   *ResumePoint `protobuf:"bytes,13,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
@@ -1225,6 +1229,98 @@ func (x *SnapshotChunk) GetEstimatedKeyCount() uint32 {
 	return 0
 }
 
+func (x *SnapshotChunk) GetAcceptsResumePoint() bool {
+	if x != nil {
+		return x.AcceptsResumePoint
+	}
+	return false
+}
+
+func (x *SnapshotChunk) GetResumePoint() *ResumePoint {
+	if x != nil {
+		return x.ResumePoint
+	}
+	return nil
+}
+
+// ResumePoint describes the rows that a receiver has kept of an interrupted transfer: all up to last_key, at one position.
+type ResumePoint struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term    uint64                 `protobuf:"fixed64,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastKey []byte                 `protobuf:"bytes,3,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// Their state hash and size.
+	Hash          uint64 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	ByteCount     uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumePoint) Reset() {
+	*x = ResumePoint{}
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumePoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumePoint) ProtoMessage() {}
+
+func (x *ResumePoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumePoint.ProtoReflect.Descriptor instead.
+func (*ResumePoint) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ResumePoint) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ResumePoint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ResumePoint) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
+func (x *ResumePoint) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *ResumePoint) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // DigestReport is the sender's part of one comparison of the replicas' states.
 type DigestReport struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1247,7 +1343,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1355,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1368,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DigestReport) GetComparisonId() uint64 {
@@ -1341,13 +1437,17 @@ type HashComparison struct {
 	KeepsState bool `protobuf:"varint,3,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
 	// They release the states that they have kept.
 	ReleasesStates bool `protobuf:"varint,4,opt,name=releases_states,json=releasesStates,proto3" json:"releases_states,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// They keep its state and hash while the log is retained for the transfer of its snapshot.
+	BeginsTransfer bool `protobuf:"varint,5,opt,name=begins_transfer,json=beginsTransfer,proto3" json:"begins_transfer,omitempty"`
+	// The position is that of an earlier comparison with begins_transfer, whose hash they report again.
+	ResumesTransfer bool `protobuf:"varint,6,opt,name=resumes_transfer,json=resumesTransfer,proto3" json:"resumes_transfer,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HashComparison) Reset() {
 	*x = HashComparison{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1459,7 @@ func (x *HashComparison) String() string {
 func (*HashComparison) ProtoMessage() {}
 
 func (x *HashComparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1472,7 @@ func (x *HashComparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashComparison.ProtoReflect.Descriptor instead.
 func (*HashComparison) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HashComparison) GetIsBackup() bool {
@@ -1403,6 +1503,20 @@ func (x *HashComparison) GetReleasesStates() bool {
 	return false
 }
 
+func (x *HashComparison) GetBeginsTransfer() bool {
+	if x != nil {
+		return x.BeginsTransfer
+	}
+	return false
+}
+
+func (x *HashComparison) GetResumesTransfer() bool {
+	if x != nil {
+		return x.ResumesTransfer
+	}
+	return false
+}
+
 type SnapshotAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1410,15 +1524,17 @@ type SnapshotAck struct {
 	ReceivedCount uint64                 `protobuf:"varint,3,opt,name=received_count,json=receivedCount,proto3" json:"received_count,omitempty"`
 	ProbeId       uint64                 `protobuf:"varint,4,opt,name=probe_id,json=probeId,proto3" json:"probe_id,omitempty"`
 	// The receiver's log now reaches the snapshot's position.
-	Finished      bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
-	Failed        bool `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`
+	Finished bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
+	Failed   bool `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The receiver has not begun this transfer, and asks for the rest of an earlier one.
+	ResumePoint   *ResumePoint `protobuf:"bytes,7,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1546,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1559,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotAck) GetTerm() uint64 {
@@ -1488,6 +1604,13 @@ func (x *SnapshotAck) GetFailed() bool {
 	return false
 }
 
+func (x *SnapshotAck) GetResumePoint() *ResumePoint {
+	if x != nil {
+		return x.ResumePoint
+	}
+	return nil
+}
+
 type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset in the requests of earlier releases.
@@ -1500,7 +1623,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1635,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1648,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinRequest) GetInventory() *Inventory {
@@ -1556,7 +1679,7 @@ type JoinAnswer struct {
 
 func (x *JoinAnswer) Reset() {
 	*x = JoinAnswer{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1691,7 @@ func (x *JoinAnswer) String() string {
 func (*JoinAnswer) ProtoMessage() {}
 
 func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1704,7 @@ func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinAnswer.ProtoReflect.Descriptor instead.
 func (*JoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JoinAnswer) GetTerm() uint64 {
@@ -1623,7 +1746,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1758,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1771,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Poll) GetNonce() uint64 {
@@ -1687,7 +1810,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1822,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1835,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PollReply) GetNonce() uint64 {
@@ -1805,7 +1928,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1940,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1953,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Inventory) GetLastIndex() uint64 {
@@ -1886,7 +2009,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2021,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2034,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Prepare) GetBallot() uint64 {
@@ -1942,7 +2065,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2077,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2090,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Report) GetBallot() uint64 {
@@ -2000,7 +2123,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2135,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2148,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Confirm) GetBallot() uint64 {
@@ -2044,7 +2167,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2179,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2192,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Confirmation) GetBallot() uint64 {
@@ -2094,7 +2217,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2229,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2242,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Begin) GetBallot() uint64 {
@@ -2166,7 +2289,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2301,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_protocol_replica_replicapb_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2314,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Abort) GetBallot() uint64 {
@@ -2300,7 +2423,7 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x1bpending_configuration_index\x18\a \x01(\x04R\x19pendingConfigurationIndex\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\b \x01(\x03R\tunixNanos\x12\x15\n" +
-	"\x06is_new\x18\t \x01(\bR\x05isNew\"\x90\x03\n" +
+	"\x06is_new\x18\t \x01(\bR\x05isNew\"\x86\x04\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -2314,7 +2437,16 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bprobe_id\x18\t \x01(\x04R\aprobeId\x12!\n" +
 	"\fstate_digest\x18\n" +
 	" \x01(\x06R\vstateDigest\x12.\n" +
-	"\x13estimated_key_count\x18\v \x01(\rR\x11estimatedKeyCount\"\x94\x03\n" +
+	"\x13estimated_key_count\x18\v \x01(\rR\x11estimatedKeyCount\x120\n" +
+	"\x14accepts_resume_point\x18\f \x01(\bR\x12acceptsResumePoint\x12B\n" +
+	"\fresume_point\x18\r \x01(\v2\x1f.quorate.replica.v1.ResumePointR\vresumePoint\"\x85\x01\n" +
+	"\vResumePoint\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x19\n" +
+	"\blast_key\x18\x03 \x01(\fR\alastKey\x12\x12\n" +
+	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x05 \x01(\x04R\tbyteCount\"\x94\x03\n" +
 	"\fDigestReport\x12#\n" +
 	"\rcomparison_id\x18\x01 \x01(\x06R\fcomparisonId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -2329,13 +2461,15 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06Status\x12\x12\n" +
 	"\x0eSTATUS_PENDING\x10\x00\x12\x11\n" +
 	"\rSTATUS_HASHED\x10\x01\x12\x11\n" +
-	"\rSTATUS_MISSED\x10\x02\"\xa3\x01\n" +
+	"\rSTATUS_MISSED\x10\x02\"\xf7\x01\n" +
 	"\x0eHashComparison\x12\x1b\n" +
 	"\tis_backup\x18\x01 \x01(\bR\bisBackup\x12*\n" +
 	"\x11backup_base_index\x18\x02 \x01(\x04R\x0fbackupBaseIndex\x12\x1f\n" +
 	"\vkeeps_state\x18\x03 \x01(\bR\n" +
 	"keepsState\x12'\n" +
-	"\x0freleases_states\x18\x04 \x01(\bR\x0ereleasesStates\"\xb8\x01\n" +
+	"\x0freleases_states\x18\x04 \x01(\bR\x0ereleasesStates\x12'\n" +
+	"\x0fbegins_transfer\x18\x05 \x01(\bR\x0ebeginsTransfer\x12)\n" +
+	"\x10resumes_transfer\x18\x06 \x01(\bR\x0fresumesTransfer\"\xfc\x01\n" +
 	"\vSnapshotAck\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -2343,7 +2477,8 @@ const file_internal_protocol_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0ereceived_count\x18\x03 \x01(\x04R\rreceivedCount\x12\x19\n" +
 	"\bprobe_id\x18\x04 \x01(\x04R\aprobeId\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x16\n" +
-	"\x06failed\x18\x06 \x01(\bR\x06failed\"u\n" +
+	"\x06failed\x18\x06 \x01(\bR\x06failed\x12B\n" +
+	"\fresume_point\x18\a \x01(\v2\x1f.quorate.replica.v1.ResumePointR\vresumePoint\"u\n" +
 	"\vJoinRequest\x12;\n" +
 	"\tinventory\x18\x01 \x01(\v2\x1d.quorate.replica.v1.InventoryR\tinventory\x12)\n" +
 	"\x10dispatched_index\x18\x02 \x01(\x04R\x0fdispatchedIndex\"\xaf\x01\n" +
@@ -2413,7 +2548,7 @@ func file_internal_protocol_replica_replicapb_replica_proto_rawDescGZIP() []byte
 }
 
 var file_internal_protocol_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_protocol_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_protocol_replica_replicapb_replica_proto_goTypes = []any{
 	(DigestReport_Status)(0),    // 0: quorate.replica.v1.DigestReport.Status
 	(*Envelope)(nil),            // 1: quorate.replica.v1.Envelope
@@ -2428,37 +2563,38 @@ var file_internal_protocol_replica_replicapb_replica_proto_goTypes = []any{
 	(*Metadata)(nil),            // 10: quorate.replica.v1.Metadata
 	(*RestartRecord)(nil),       // 11: quorate.replica.v1.RestartRecord
 	(*SnapshotChunk)(nil),       // 12: quorate.replica.v1.SnapshotChunk
-	(*DigestReport)(nil),        // 13: quorate.replica.v1.DigestReport
-	(*HashComparison)(nil),      // 14: quorate.replica.v1.HashComparison
-	(*SnapshotAck)(nil),         // 15: quorate.replica.v1.SnapshotAck
-	(*JoinRequest)(nil),         // 16: quorate.replica.v1.JoinRequest
-	(*JoinAnswer)(nil),          // 17: quorate.replica.v1.JoinAnswer
-	(*Poll)(nil),                // 18: quorate.replica.v1.Poll
-	(*PollReply)(nil),           // 19: quorate.replica.v1.PollReply
-	(*Inventory)(nil),           // 20: quorate.replica.v1.Inventory
-	(*Prepare)(nil),             // 21: quorate.replica.v1.Prepare
-	(*Report)(nil),              // 22: quorate.replica.v1.Report
-	(*Confirm)(nil),             // 23: quorate.replica.v1.Confirm
-	(*Confirmation)(nil),        // 24: quorate.replica.v1.Confirmation
-	(*Begin)(nil),               // 25: quorate.replica.v1.Begin
-	(*Abort)(nil),               // 26: quorate.replica.v1.Abort
+	(*ResumePoint)(nil),         // 13: quorate.replica.v1.ResumePoint
+	(*DigestReport)(nil),        // 14: quorate.replica.v1.DigestReport
+	(*HashComparison)(nil),      // 15: quorate.replica.v1.HashComparison
+	(*SnapshotAck)(nil),         // 16: quorate.replica.v1.SnapshotAck
+	(*JoinRequest)(nil),         // 17: quorate.replica.v1.JoinRequest
+	(*JoinAnswer)(nil),          // 18: quorate.replica.v1.JoinAnswer
+	(*Poll)(nil),                // 19: quorate.replica.v1.Poll
+	(*PollReply)(nil),           // 20: quorate.replica.v1.PollReply
+	(*Inventory)(nil),           // 21: quorate.replica.v1.Inventory
+	(*Prepare)(nil),             // 22: quorate.replica.v1.Prepare
+	(*Report)(nil),              // 23: quorate.replica.v1.Report
+	(*Confirm)(nil),             // 24: quorate.replica.v1.Confirm
+	(*Confirmation)(nil),        // 25: quorate.replica.v1.Confirmation
+	(*Begin)(nil),               // 26: quorate.replica.v1.Begin
+	(*Abort)(nil),               // 27: quorate.replica.v1.Abort
 }
 var file_internal_protocol_replica_replicapb_replica_proto_depIdxs = []int32{
 	4,  // 0: quorate.replica.v1.Envelope.raft:type_name -> quorate.replica.v1.RaftMessage
 	12, // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
-	15, // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
-	16, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
-	17, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
-	18, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
-	19, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
-	21, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
-	22, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
-	23, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
-	24, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
-	25, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
-	26, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
+	16, // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
+	17, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
+	18, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
+	19, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
+	20, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
+	22, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
+	23, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
+	24, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
+	25, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
+	26, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
+	27, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
 	6,  // 13: quorate.replica.v1.Envelope.resignation:type_name -> quorate.replica.v1.Resignation
-	13, // 14: quorate.replica.v1.Envelope.digest_report:type_name -> quorate.replica.v1.DigestReport
+	14, // 14: quorate.replica.v1.Envelope.digest_report:type_name -> quorate.replica.v1.DigestReport
 	3,  // 15: quorate.replica.v1.Envelope.executed_entry:type_name -> quorate.replica.v1.ExecutedEntry
 	2,  // 16: quorate.replica.v1.Envelope.committed_entries:type_name -> quorate.replica.v1.CommittedEntries
 	4,  // 17: quorate.replica.v1.CommittedEntries.append:type_name -> quorate.replica.v1.RaftMessage
@@ -2468,24 +2604,26 @@ var file_internal_protocol_replica_replicapb_replica_proto_depIdxs = []int32{
 	7,  // 21: quorate.replica.v1.Metadata.configuration:type_name -> quorate.replica.v1.Configuration
 	7,  // 22: quorate.replica.v1.RestartRecord.configuration:type_name -> quorate.replica.v1.Configuration
 	7,  // 23: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
-	0,  // 24: quorate.replica.v1.DigestReport.status:type_name -> quorate.replica.v1.DigestReport.Status
-	14, // 25: quorate.replica.v1.DigestReport.hash_comparison:type_name -> quorate.replica.v1.HashComparison
-	20, // 26: quorate.replica.v1.JoinRequest.inventory:type_name -> quorate.replica.v1.Inventory
-	7,  // 27: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
-	7,  // 28: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
-	20, // 29: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
-	7,  // 30: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
-	7,  // 31: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
-	7,  // 32: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
-	20, // 33: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
-	7,  // 34: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
-	7,  // 35: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
-	9,  // 36: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	13, // 24: quorate.replica.v1.SnapshotChunk.resume_point:type_name -> quorate.replica.v1.ResumePoint
+	0,  // 25: quorate.replica.v1.DigestReport.status:type_name -> quorate.replica.v1.DigestReport.Status
+	15, // 26: quorate.replica.v1.DigestReport.hash_comparison:type_name -> quorate.replica.v1.HashComparison
+	13, // 27: quorate.replica.v1.SnapshotAck.resume_point:type_name -> quorate.replica.v1.ResumePoint
+	21, // 28: quorate.replica.v1.JoinRequest.inventory:type_name -> quorate.replica.v1.Inventory
+	7,  // 29: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
+	7,  // 30: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
+	21, // 31: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
+	7,  // 32: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
+	7,  // 33: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
+	7,  // 34: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
+	21, // 35: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
+	7,  // 36: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
+	7,  // 37: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
+	9,  // 38: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_replica_replicapb_replica_proto_init() }
@@ -2499,7 +2637,7 @@ func file_internal_protocol_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_replica_replicapb_replica_proto_rawDesc), len(file_internal_protocol_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,7 +86,7 @@ func (s *Sender) ObserveJoinRequest(node group.NodeID, inventory *replicapb.Inve
 func (s *Sender) selectNonWitnesses(c *comparison) func(group.NodeID) bool {
 	return func(node group.NodeID) bool {
 		tick, hasShortLog := s.shortLogTicks[node]
-		return s.needsSnapshot(node) ||
+		return s.NeedsSnapshot(node) ||
 			hasShortLog && s.config.Host.GetTickCount()-tick <= reportTicks && c.reports[node].status != statusHashed
 	}
 }

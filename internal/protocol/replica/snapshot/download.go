@@ -56,6 +56,8 @@ type Receiver struct {
 	config   *Config
 	follower Follower
 	download *download
+	// suspendingCount counts the installs that the snapshot loop has yet to suspend.
+	suspendingCount int
 }
 
 // NewReceiver returns a Receiver without a download.
@@ -91,17 +93,24 @@ func (d *download) matchesChunk(chunk *replicapb.SnapshotChunk) bool {
 	return d != nil && d.term == chunk.Term && d.transferID == chunk.TransferId
 }
 
-// Abort discards the download, if there is one.
+// Abort ends the download, if there is one. Its rows stay for a transfer that resumes it.
 func (r *Receiver) Abort() {
-	if r.download != nil && r.download.install != nil {
+	if d := r.download; d != nil && d.install != nil {
 		stepAbortDownload.Record()
-		r.config.SnapshotLoop.Post(r.download.install.Abort)
+		r.suspendingCount++
+		r.config.SnapshotLoop.Post(func() {
+			r.config.State.SuspendInstall(d.install)
+			r.config.Host.Post(func() { r.suspendingCount-- })
+		})
 	}
 	r.download = nil
 }
 
-// Tick abandons a download that is silent.
+// Tick abandons a download that is silent, and discards the rows of one that the state has overtaken.
 func (r *Receiver) Tick() {
+	if index := r.config.State.GetResumePoint().Position.Index; index != 0 && index <= r.config.State.GetDurableIndex() {
+		r.config.State.DiscardSuspendedInstall()
+	}
 	if d := r.download; d != nil && d.silence.tickAndCheckExpiry() {
 		r.Abort()
 	}
@@ -122,8 +131,14 @@ func (r *Receiver) HandleChunk(from uint64, chunk *replicapb.SnapshotChunk) {
 		if r.download.matchesChunk(chunk) {
 			r.Abort()
 		}
+		if chunk.ResumePoint != nil {
+			r.config.State.DiscardSuspendedInstall()
+		}
 		ack.Finished = true
 	case NeedSnapshot:
+		if r.isNewTransfer(chunk) && !r.beginDownload(from, chunk) {
+			return
+		}
 		ack.Failed = !r.storeChunk(from, chunk)
 		if d := r.download; !ack.Failed {
 			// A probe that overtakes the writes must not make the sender repeat their chunks.
@@ -143,21 +158,43 @@ func (r *Receiver) sendAck(to uint64, ack *replicapb.SnapshotAck) {
 	r.config.sendToRaftID(to, network.LaneUrgent, &replicapb.Envelope{SnapshotAck: ack})
 }
 
+// isNewTransfer reports whether chunk is the probe of a later transfer than the current one.
+func (r *Receiver) isNewTransfer(chunk *replicapb.SnapshotChunk) bool {
+	d := r.download
+	return chunk.Configuration != nil && (d == nil || d.term != chunk.Term || d.transferID < chunk.TransferId)
+}
+
+// beginDownload returns false if it has offered a ResumePoint instead, or if the sender's next probe must do.
+func (r *Receiver) beginDownload(from uint64, chunk *replicapb.SnapshotChunk) bool {
+	state := r.config.State
+	if r.Abort(); chunk.AcceptsResumePoint && r.suspendingCount > 0 {
+		return false
+	}
+	d := &download{term: chunk.Term, transferID: chunk.TransferId, configuration: chunk.Configuration, index: chunk.SnapshotIndex}
+	if chunk.ResumePoint != nil {
+		d.install, d.receivedBytes = state.ResumeInstall(decodeResumePoint(chunk.ResumePoint)), chunk.ResumePoint.ByteCount
+	}
+	switch point := state.GetResumePoint(); {
+	case chunk.ResumePoint != nil:
+	case !chunk.AcceptsResumePoint || point.Position.Index == 0:
+		d.install = state.BeginResumableInstall(getPosition(chunk))
+	default:
+		r.sendAck(from, &replicapb.SnapshotAck{Term: chunk.Term, TransferId: chunk.TransferId, ResumePoint: encodeResumePoint(point)})
+		return false
+	}
+	if d.install != nil {
+		stepBeginDownload.Record()
+		r.download = d
+	}
+	return true
+}
+
 // storeChunk returns false if chunk's transfer cannot continue.
 func (r *Receiver) storeChunk(from uint64, chunk *replicapb.SnapshotChunk) bool {
-	if d := r.download; !d.matchesChunk(chunk) {
-		isStale := d != nil && d.term == chunk.Term && d.transferID > chunk.TransferId
-		if isStale || chunk.Configuration == nil {
-			return false
-		}
-		r.Abort()
-		stepBeginDownload.Record()
-		r.download = &download{
-			term: chunk.Term, transferID: chunk.TransferId, configuration: chunk.Configuration,
-			index: chunk.SnapshotIndex, install: r.config.State.BeginInstall(),
-		}
-	}
 	d := r.download
+	if !d.matchesChunk(chunk) {
+		return false
+	}
 	d.silence.observeContact()
 	switch {
 	case d.isWritten:
@@ -181,7 +218,10 @@ func (r *Receiver) storeChunk(from uint64, chunk *replicapb.SnapshotChunk) bool 
 func writeChunk(install *storage.Install, chunk *replicapb.SnapshotChunk) error {
 	err := install.WriteChunk(chunk.Data)
 	if err == nil && chunk.IsLast && install.GetDigest() != chunk.StateDigest {
-		return fmt.Errorf("the rows have digest %016x, expected %016x", install.GetDigest(), chunk.StateDigest)
+		err = fmt.Errorf("the rows have digest %016x, expected %016x", install.GetDigest(), chunk.StateDigest)
+	}
+	if err != nil {
+		install.Abort() // It may have a part of chunk, so it must not be resumed.
 	}
 	return err
 }

@@ -4,6 +4,8 @@ package snapshot
 // leader's heartbeats name that index, and every replica retains its log.
 
 import (
+	"math"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -15,8 +17,9 @@ const DefaultMaxRetainedBytes = 2 << 30
 // Retention keeps a member's log for the receivers of snapshots. It outlasts an election.
 type Retention struct {
 	Config *Config
-	// remainingTicks is 0 while nothing is retained.
-	remainingTicks int
+	// idleTicks have passed since the log was last retained, or since the membership began.
+	idleTicks   int
+	isRetaining bool
 }
 
 // ObserveIndex takes a leader's Sender.GetRetainedIndex. It applies the leader's bound again, since
@@ -28,25 +31,30 @@ func (r *Retention) ObserveIndex(index, receivedBytes uint64) {
 	log := r.Config.Log
 	firstIndex, _ := log.FirstIndex() // Never fails.
 	if index+1 < firstIndex || log.GetRetainedBytes(index) > r.Config.MaxRetainedBytes+receivedBytes {
-		r.ReleaseLog()
+		log.RetainEntriesAfter(0)
 		return
 	}
 	log.RetainEntriesAfter(index)
-	r.remainingTicks = transferTimeoutTicks
+	r.Config.State.ReleaseTransferMarks(index)
+	r.idleTicks, r.isRetaining = 0, true
 }
 
-// Tick releases the log if no leader has named an index for transferTimeoutTicks.
+// Tick releases the log and the transfer marks if no leader has named an index for transferTimeoutTicks.
 func (r *Retention) Tick() {
-	if r.remainingTicks == 1 {
-		r.ReleaseLog()
+	if r.idleTicks++; r.idleTicks%transferTimeoutTicks != 0 {
+		return
 	}
-	r.remainingTicks = max(r.remainingTicks-1, 0)
+	if r.Config.State.ReleaseTransferMarks(math.MaxUint64); r.isRetaining {
+		r.Config.Log.RetainEntriesAfter(0)
+		r.isRetaining = false
+	}
 }
 
-// ReleaseLog ends the retention.
+// ReleaseLog keeps only the log that a resumed transfer needs, as a start does. It also begins a membership, whose Tick releases the rest.
 func (r *Retention) ReleaseLog() {
-	r.Config.Log.RetainEntriesAfter(0)
-	r.remainingTicks = 0
+	index := r.Config.State.GetOldestTransferIndex()
+	r.Config.Log.RetainEntriesAfter(index)
+	r.isRetaining = index != 0
 }
 
 // GetRetainedIndex returns the lowest index after which the receiver of a snapshot
@@ -92,6 +100,7 @@ func (s *Sender) tickRetention(peer *peer) {
 	case retainedBytes > maxBytes && !peer.isDownloading:
 		s.config.Logger.Warn("snapshot is abandoned, because the log grows faster than its receiver catches up",
 			"receiver", peer.node.String(), "retained_bytes", retainedBytes, "max_bytes", maxBytes)
+		s.releasedIndex = max(s.releasedIndex, peer.retainedIndex, peer.upload.getIndex())
 		s.finishUpload(peer, raft.SnapshotFailure)
 		peer.endRetention()
 	case peer.permit != nil:

@@ -50,10 +50,19 @@ func (w *Watcher) CheckPositions() {
 			c.restoreCount = w.restoreCount
 			c.onPosition()
 		default:
-			w.reportMiss(c)
+			w.reportPassedPosition(c)
 		}
 		return true
 	})
+}
+
+func (w *Watcher) reportPassedPosition(c *comparison) {
+	hash, found := w.config.State.FindTransferHash(c.position)
+	if found && c.hashComparison.GetResumesTransfer() && w.config.Applier.IsStateUsable() {
+		w.config.Host.Post(func() { w.comparer.setOwnReport(c, statusHashed, hash) })
+	} else {
+		w.reportMiss(c)
+	}
 }
 
 func (w *Watcher) reportMiss(c *comparison) {
@@ -94,6 +103,7 @@ func (r *Comparer) hashState(c *comparison) {
 	}
 	snapshot := r.config.Applier.OpenSnapshot(storage.Marks{
 		IsBackup: options.GetIsBackup(), BaseIndex: options.GetBackupBaseIndex(), IsCandidate: options.GetKeepsState(),
+		IsTransfer: options.GetBeginsTransfer(),
 	})
 	if snapshot == nil {
 		return

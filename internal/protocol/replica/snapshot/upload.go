@@ -73,6 +73,8 @@ type Sender struct {
 	shortLogTicks map[group.NodeID]int
 	// minorityTicks counts the consecutive ticks at which the current replicas were no majority.
 	minorityTicks int
+	// releasedIndex is the last position at which no transfer is resumed any more.
+	releasedIndex uint64
 	// isFormer is true after EndLeadership.
 	isFormer bool
 }
@@ -119,15 +121,15 @@ func (s *Sender) getPeer(node group.NodeID) *peer {
 	return nil
 }
 
-// needsSnapshot reports whether node's log ends before this leader's begins, so that it can confirm no state.
-func (s *Sender) needsSnapshot(node group.NodeID) bool {
+// NeedsSnapshot reports whether node's log ends before this leader's begins, so that it can confirm no state.
+func (s *Sender) NeedsSnapshot(node group.NodeID) bool {
 	peer := s.getPeer(node)
 	return peer != nil && peer.upload != nil
 }
 
 // GetProgress returns how many chunks node has acknowledged, and whether its upload has chunks left to read.
 func (s *Sender) GetProgress(node group.NodeID) (ackedCount uint64, isReading bool) {
-	if !s.needsSnapshot(node) {
+	if !s.NeedsSnapshot(node) {
 		return 0, false
 	}
 	u := s.getPeer(node).upload
@@ -165,6 +167,10 @@ type upload struct {
 	heldChunk  *replicapb.SnapshotChunk
 	// checkpoint is set, before snapshot, if that reads a confirmed checkpoint. comparison is then no longer owned.
 	checkpoint storage.ConfirmedCheckpoint
+	// acceptsResumePoint is that of the probes. resumePoint is nil unless the chunks follow it, and must then add up to markedHash.
+	acceptsResumePoint bool
+	resumePoint        *replicapb.ResumePoint
+	markedHash         uint64
 	// isForced is true once an operator has waived the comparison.
 	isForced bool
 	// probeID changes with each chunk sent, which invalidates the probes in flight.
@@ -188,13 +194,15 @@ func (s *Sender) StartUpload(to uint64) {
 	stepSendSnapshot.Record()
 	var hashComparison *replicapb.HashComparison
 	if s.comparer.hasStateHashes() && !s.comparer.schedule.isDisputed {
-		hashComparison = &replicapb.HashComparison{}
+		hashComparison = &replicapb.HashComparison{BeginsTransfer: true}
 	}
 	u := s.newUpload(to, s.comparer.addOwnComparison(hashComparison))
-	peer.upload, peer.retainedIndex = u, status.AppliedIndex
+	// Until the receiver has answered, it may need the log after an earlier transfer's position.
+	peer.upload, peer.retainedIndex = u, min(cmp.Or(s.findResumableIndex(), status.AppliedIndex), status.AppliedIndex)
+	u.acceptsResumePoint = hashComparison != nil
 	u.comparison.onChange = func() { s.sendHeldChunk(u) }
 	u.comparison.onPosition = func() {
-		if snapshot := s.config.Applier.OpenSnapshot(storage.Marks{}); snapshot != nil {
+		if snapshot := s.config.Applier.OpenSnapshot(storage.Marks{IsTransfer: hashComparison != nil}); snapshot != nil {
 			s.config.RaftLoop.Post(func() { s.beginTransfer(peer, u, snapshot) })
 		}
 	}
@@ -259,6 +267,7 @@ func (u *upload) newChunk() *replicapb.SnapshotChunk {
 func (s *Sender) sendProbe(u *upload) {
 	chunk := u.newChunk()
 	chunk.Configuration, chunk.ProbeId = u.configuration, u.probeID
+	chunk.AcceptsResumePoint, chunk.ResumePoint = u.acceptsResumePoint, u.resumePoint
 	s.config.sendToRaftID(u.raftID, network.LaneBulk, &replicapb.Envelope{SnapshotChunk: chunk})
 }
 
@@ -286,8 +295,13 @@ func (s *Sender) tickUpload(peer *peer) {
 	case !u.comparison.isOwned() || u.isForced:
 	case outcome == outcomeMissed, outcome == outcomeBlocked && s.isFormer,
 		u.comparison.hashComparison != nil && s.comparer.checkDispute(u.comparison):
-		s.finishUpload(peer, raft.SnapshotFailure)
+		s.abandonUpload(peer)
 		return
+	case outcome == outcomeBlocked && u.resumePoint != nil:
+		if u.hasReadAll { // The remedies need a comparison at the present position.
+			s.abandonUpload(peer)
+			return
+		}
 	case outcome == outcomeBlocked && s.switchToCheckpoint(peer):
 		return
 	case outcome == outcomeBlocked && u.comparison.ageTicks%comparisonWarningTicks == 0:
@@ -311,13 +325,15 @@ func (s *Sender) tickUpload(peer *peer) {
 // HandleAck ignores the acknowledgements of other Senders' uploads.
 func (s *Sender) HandleAck(node group.NodeID, ack *replicapb.SnapshotAck) {
 	peer := s.getPeer(node)
-	if !s.needsSnapshot(node) || peer.upload.term != ack.Term || peer.upload.id != ack.TransferId ||
+	if !s.NeedsSnapshot(node) || peer.upload.term != ack.Term || peer.upload.id != ack.TransferId ||
 		peer.upload.snapshot == nil {
 		return
 	}
 	switch {
 	case ack.Finished:
 		s.finishUpload(peer, raft.SnapshotFinish)
+	case ack.ResumePoint != nil:
+		s.resumeUpload(peer, ack.ResumePoint)
 	case ack.Failed, ack.ProbeId == peer.upload.probeID && ack.ReceivedCount < peer.upload.ackedCount:
 		// In the second case the receiver has restarted, and lost chunks that this sender no longer holds.
 		s.finishUpload(peer, raft.SnapshotFailure)
@@ -329,6 +345,9 @@ func (s *Sender) HandleAck(node group.NodeID, ack *replicapb.SnapshotAck) {
 func (s *Sender) advanceUpload(peer *peer, ack *replicapb.SnapshotAck) {
 	u := peer.upload
 	u.silence.observeContact()
+	if u.acceptsResumePoint {
+		peer.retainedIndex = max(peer.retainedIndex, u.getIndex())
+	}
 	u.sendWindow.ObserveAck(ack.ReceivedCount, s.config.RaftLoop.GetElapsed())
 	for len(u.window) > 0 && u.ackedCount < ack.ReceivedCount {
 		peer.receivedBytes += uint64(len(u.window[0].Data))
@@ -403,6 +422,9 @@ func (s *Sender) addChunk(u *upload, chunk *replicapb.SnapshotChunk, rowHash, di
 	if u.readingCount--; chunk.IsLast {
 		if u.heldChunk, u.hasReadAll = chunk, true; u.checkpoint.Position.Index != 0 {
 			s.finishCheckpointRead(u, rowHash)
+		} else if u.resumePoint != nil && rowHash != u.markedHash {
+			s.config.Logger.Error("the rows of a resumed snapshot differ from its hash", "index", u.getIndex())
+			s.abandonUpload(s.getPeer(u.getNode()))
 		} else {
 			s.comparer.setOwnReport(u.comparison, statusHashed, digest)
 		}

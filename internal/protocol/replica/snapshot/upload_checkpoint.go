@@ -35,12 +35,17 @@ func (s *Sender) switchToCheckpoint(peer *peer) (isSwitched bool) {
 	peer.closeUpload()
 	u := s.newUpload(blocked.raftID, blocked.comparison)
 	peer.upload, peer.retainedIndex, peer.idleTicks = u, confirmed.Position.Index, 0
+	s.openEarlierState(u, func(snapshot *storage.Snapshot) { s.rewindSnapshot(peer, u, snapshot) })
+	return true
+}
+
+// openEarlierState calls rewind on the readLoop of u, with a snapshot of the present state.
+func (s *Sender) openEarlierState(u *upload, rewind func(*storage.Snapshot)) {
 	s.config.ApplyLoop.Post(func() {
 		if snapshot := s.config.Applier.OpenSnapshot(storage.Marks{}); snapshot != nil {
-			u.readLoop.Post(func() { s.rewindSnapshot(peer, u, snapshot) })
+			u.readLoop.Post(func() { rewind(snapshot) })
 		}
 	})
-	return true
 }
 
 // rewindSnapshot runs on readLoop.

@@ -69,6 +69,7 @@ func (s *Sender) admitUpload(receiver *peer, status LeaderStatus) bool {
 		return false
 	}
 	receiver.endRetention()
-	receiver.permit = s.config.UploadLimit.AcquirePermit(receiver.node, isUrgent)
+	// An interrupted transfer would lose its mark while it waits for another group's.
+	receiver.permit = s.config.UploadLimit.AcquirePermit(receiver.node, isUrgent || s.findResumableIndex() != 0)
 	return receiver.permit != nil
 }

@@ -103,7 +103,8 @@ func (s *Store) LoadManifest(manifest Manifest) error {
 }
 
 // Reconcile checks that each loaded file exists and is long enough, and removes the others, which a crash has left behind.
-func (d *Directory) Reconcile() error {
+// It keeps those of imports.
+func (d *Directory) Reconcile(imports ...*Import) error {
 	names, err := d.disk.ListFiles()
 	if err != nil {
 		return err
@@ -116,6 +117,13 @@ func (d *Directory) Reconcile() error {
 				if err := d.checkFileSize(names, file); err != nil {
 					return err
 				}
+			}
+		}
+	}
+	for _, kept := range imports {
+		for _, described := range kept.streams {
+			for _, file := range described.GetFiles() {
+				isUsed[file.Number] = true
 			}
 		}
 	}

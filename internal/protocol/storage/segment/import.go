@@ -2,9 +2,12 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/storagepb"
 )
 
@@ -74,6 +77,30 @@ func (i *Import) finishStream() {
 func (i *Import) Finish() (Manifest, error) {
 	i.finishStream()
 	return Manifest{Streams: listStreams(i.streams)}, i.err
+}
+
+// SaveStreams makes the records that belong in files durable, and describes those for LoadStreams.
+func (i *Import) SaveStreams() ([]*storagepb.SegmentStream, error) {
+	if len(i.pending.records) > 0 {
+		i.writePending()
+	}
+	return listStreams(i.streams), i.err
+}
+
+// LoadStreams lets an unused Import continue after a result of SaveStreams. It fails if a file is missing or too short.
+func (i *Import) LoadStreams(streams []*storagepb.SegmentStream) error {
+	names, err := i.directory.disk.ListFiles()
+	for _, described := range streams {
+		index := findFixedStream(described.Prefix)
+		if index < 0 {
+			return fmt.Errorf("%w: segment stream %q is unknown", disk.ErrCorrupt, described.Prefix)
+		}
+		i.streams[index] = described
+		for _, file := range described.Files {
+			err = cmp.Or(err, i.directory.checkFileSize(names, file))
+		}
+	}
+	return err
 }
 
 // Abort removes the Import's files.

@@ -318,8 +318,10 @@ type StateSummary struct {
 	PassEndUnixNanos int64    `protobuf:"varint,5,opt,name=pass_end_unix_nanos,json=passEndUnixNanos,proto3" json:"pass_end_unix_nanos,omitempty"`
 	Redo             *History `protobuf:"bytes,6,opt,name=redo,proto3" json:"redo,omitempty"`
 	Undo             *History `protobuf:"bytes,7,opt,name=undo,proto3" json:"undo,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The undo history for the positions of snapshot transfers.
+	Transfer      *History `protobuf:"bytes,8,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StateSummary) Reset() {
@@ -401,6 +403,90 @@ func (x *StateSummary) GetUndo() *History {
 	return nil
 }
 
+func (x *StateSummary) GetTransfer() *History {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
+// InstallProgress describes the durable rows of a generation whose installation is unfinished.
+type InstallProgress struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term           uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastKey        []byte                 `protobuf:"bytes,3,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	Sum            *RowSum                `protobuf:"bytes,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	SegmentStreams []*SegmentStream       `protobuf:"bytes,5,rep,name=segment_streams,json=segmentStreams,proto3" json:"segment_streams,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *InstallProgress) Reset() {
+	*x = InstallProgress{}
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstallProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstallProgress) ProtoMessage() {}
+
+func (x *InstallProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
+func (*InstallProgress) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InstallProgress) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *InstallProgress) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *InstallProgress) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
+func (x *InstallProgress) GetSum() *RowSum {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
+func (x *InstallProgress) GetSegmentStreams() []*SegmentStream {
+	if x != nil {
+		return x.SegmentStreams
+	}
+	return nil
+}
+
 type RowSum struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
@@ -411,7 +497,7 @@ type RowSum struct {
 
 func (x *RowSum) Reset() {
 	*x = RowSum{}
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[3]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +509,7 @@ func (x *RowSum) String() string {
 func (*RowSum) ProtoMessage() {}
 
 func (x *RowSum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[3]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +522,7 @@ func (x *RowSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowSum.ProtoReflect.Descriptor instead.
 func (*RowSum) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RowSum) GetHash() uint64 {
@@ -466,7 +552,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[4]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +564,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[4]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +577,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *History) GetFirstBlock() uint64 {
@@ -536,7 +622,7 @@ type HistoryMark struct {
 
 func (x *HistoryMark) Reset() {
 	*x = HistoryMark{}
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[5]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +634,7 @@ func (x *HistoryMark) String() string {
 func (*HistoryMark) ProtoMessage() {}
 
 func (x *HistoryMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[5]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +647,7 @@ func (x *HistoryMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryMark.ProtoReflect.Descriptor instead.
 func (*HistoryMark) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HistoryMark) GetIndex() uint64 {
@@ -620,7 +706,7 @@ type SegmentStream struct {
 
 func (x *SegmentStream) Reset() {
 	*x = SegmentStream{}
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[6]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +718,7 @@ func (x *SegmentStream) String() string {
 func (*SegmentStream) ProtoMessage() {}
 
 func (x *SegmentStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[6]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +731,7 @@ func (x *SegmentStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStream.ProtoReflect.Descriptor instead.
 func (*SegmentStream) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SegmentStream) GetPrefix() []byte {
@@ -684,7 +770,7 @@ type SegmentFile struct {
 
 func (x *SegmentFile) Reset() {
 	*x = SegmentFile{}
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[7]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +782,7 @@ func (x *SegmentFile) String() string {
 func (*SegmentFile) ProtoMessage() {}
 
 func (x *SegmentFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[7]
+	mi := &file_internal_protocol_storage_storagepb_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +795,7 @@ func (x *SegmentFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentFile.ProtoReflect.Descriptor instead.
 func (*SegmentFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SegmentFile) GetNumber() uint64 {
@@ -783,7 +869,7 @@ const file_internal_protocol_storage_storagepb_storage_proto_rawDesc = "" +
 	"\x0fsegment_streams\x18\n" +
 	" \x03(\v2!.quorate.storage.v1.SegmentStreamR\x0esegmentStreams\x12!\n" +
 	"\fsegment_tail\x18\v \x01(\fR\vsegmentTail\x12:\n" +
-	"\asummary\x18\f \x01(\v2 .quorate.storage.v1.StateSummaryR\asummary\"\xc7\x02\n" +
+	"\asummary\x18\f \x01(\v2 .quorate.storage.v1.StateSummaryR\asummary\"\x80\x03\n" +
 	"\fStateSummary\x12,\n" +
 	"\x03sum\x18\x01 \x01(\v2\x1a.quorate.storage.v1.RowSumR\x03sum\x12 \n" +
 	"\fis_sum_known\x18\x02 \x01(\bR\n" +
@@ -793,7 +879,14 @@ const file_internal_protocol_storage_storagepb_storage_proto_rawDesc = "" +
 	"\bpass_sum\x18\x04 \x01(\v2\x1a.quorate.storage.v1.RowSumR\apassSum\x12-\n" +
 	"\x13pass_end_unix_nanos\x18\x05 \x01(\x03R\x10passEndUnixNanos\x12/\n" +
 	"\x04redo\x18\x06 \x01(\v2\x1b.quorate.storage.v1.HistoryR\x04redo\x12/\n" +
-	"\x04undo\x18\a \x01(\v2\x1b.quorate.storage.v1.HistoryR\x04undo\";\n" +
+	"\x04undo\x18\a \x01(\v2\x1b.quorate.storage.v1.HistoryR\x04undo\x127\n" +
+	"\btransfer\x18\b \x01(\v2\x1b.quorate.storage.v1.HistoryR\btransfer\"\xd0\x01\n" +
+	"\x0fInstallProgress\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
+	"\blast_key\x18\x03 \x01(\fR\alastKey\x12,\n" +
+	"\x03sum\x18\x04 \x01(\v2\x1a.quorate.storage.v1.RowSumR\x03sum\x12J\n" +
+	"\x0fsegment_streams\x18\x05 \x03(\v2!.quorate.storage.v1.SegmentStreamR\x0esegmentStreams\";\n" +
 	"\x06RowSum\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x1d\n" +
 	"\n" +
@@ -839,33 +932,37 @@ func file_internal_protocol_storage_storagepb_storage_proto_rawDescGZIP() []byte
 }
 
 var file_internal_protocol_storage_storagepb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_protocol_storage_storagepb_storage_proto_goTypes = []any{
-	(LogRecord_Base)(0),   // 0: quorate.storage.v1.LogRecord.Base
-	(*LogRecord)(nil),     // 1: quorate.storage.v1.LogRecord
-	(*StateMarker)(nil),   // 2: quorate.storage.v1.StateMarker
-	(*StateSummary)(nil),  // 3: quorate.storage.v1.StateSummary
-	(*RowSum)(nil),        // 4: quorate.storage.v1.RowSum
-	(*History)(nil),       // 5: quorate.storage.v1.History
-	(*HistoryMark)(nil),   // 6: quorate.storage.v1.HistoryMark
-	(*SegmentStream)(nil), // 7: quorate.storage.v1.SegmentStream
-	(*SegmentFile)(nil),   // 8: quorate.storage.v1.SegmentFile
+	(LogRecord_Base)(0),     // 0: quorate.storage.v1.LogRecord.Base
+	(*LogRecord)(nil),       // 1: quorate.storage.v1.LogRecord
+	(*StateMarker)(nil),     // 2: quorate.storage.v1.StateMarker
+	(*StateSummary)(nil),    // 3: quorate.storage.v1.StateSummary
+	(*InstallProgress)(nil), // 4: quorate.storage.v1.InstallProgress
+	(*RowSum)(nil),          // 5: quorate.storage.v1.RowSum
+	(*History)(nil),         // 6: quorate.storage.v1.History
+	(*HistoryMark)(nil),     // 7: quorate.storage.v1.HistoryMark
+	(*SegmentStream)(nil),   // 8: quorate.storage.v1.SegmentStream
+	(*SegmentFile)(nil),     // 9: quorate.storage.v1.SegmentFile
 }
 var file_internal_protocol_storage_storagepb_storage_proto_depIdxs = []int32{
-	0, // 0: quorate.storage.v1.LogRecord.base:type_name -> quorate.storage.v1.LogRecord.Base
-	7, // 1: quorate.storage.v1.StateMarker.segment_streams:type_name -> quorate.storage.v1.SegmentStream
-	3, // 2: quorate.storage.v1.StateMarker.summary:type_name -> quorate.storage.v1.StateSummary
-	4, // 3: quorate.storage.v1.StateSummary.sum:type_name -> quorate.storage.v1.RowSum
-	4, // 4: quorate.storage.v1.StateSummary.pass_sum:type_name -> quorate.storage.v1.RowSum
-	5, // 5: quorate.storage.v1.StateSummary.redo:type_name -> quorate.storage.v1.History
-	5, // 6: quorate.storage.v1.StateSummary.undo:type_name -> quorate.storage.v1.History
-	6, // 7: quorate.storage.v1.History.marks:type_name -> quorate.storage.v1.HistoryMark
-	8, // 8: quorate.storage.v1.SegmentStream.files:type_name -> quorate.storage.v1.SegmentFile
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: quorate.storage.v1.LogRecord.base:type_name -> quorate.storage.v1.LogRecord.Base
+	8,  // 1: quorate.storage.v1.StateMarker.segment_streams:type_name -> quorate.storage.v1.SegmentStream
+	3,  // 2: quorate.storage.v1.StateMarker.summary:type_name -> quorate.storage.v1.StateSummary
+	5,  // 3: quorate.storage.v1.StateSummary.sum:type_name -> quorate.storage.v1.RowSum
+	5,  // 4: quorate.storage.v1.StateSummary.pass_sum:type_name -> quorate.storage.v1.RowSum
+	6,  // 5: quorate.storage.v1.StateSummary.redo:type_name -> quorate.storage.v1.History
+	6,  // 6: quorate.storage.v1.StateSummary.undo:type_name -> quorate.storage.v1.History
+	6,  // 7: quorate.storage.v1.StateSummary.transfer:type_name -> quorate.storage.v1.History
+	5,  // 8: quorate.storage.v1.InstallProgress.sum:type_name -> quorate.storage.v1.RowSum
+	8,  // 9: quorate.storage.v1.InstallProgress.segment_streams:type_name -> quorate.storage.v1.SegmentStream
+	7,  // 10: quorate.storage.v1.History.marks:type_name -> quorate.storage.v1.HistoryMark
+	9,  // 11: quorate.storage.v1.SegmentStream.files:type_name -> quorate.storage.v1.SegmentFile
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_storage_storagepb_storage_proto_init() }
@@ -879,7 +976,7 @@ func file_internal_protocol_storage_storagepb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_storage_storagepb_storage_proto_rawDesc), len(file_internal_protocol_storage_storagepb_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
