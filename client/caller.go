@@ -33,9 +33,12 @@ func (c *Client) SetToken(token string) error {
 	if token == "" {
 		return errors.New("token is empty")
 	}
-	c.token.Store(&token)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if *c.token.Load() == token { // A caller that sets it before each request must still get its refusal.
+		return nil
+	}
+	c.token.Store(&token)
 	for _, member := range c.nodes {
 		member.mutex.Lock()
 		if failure := member.failure.Load(); failure != nil {
