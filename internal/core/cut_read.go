@@ -173,9 +173,14 @@ func (r CutReader) runHandler(inputs *wire.IndexInputs, caller wire.Caller, unix
 		}})
 	}
 	c.Cut = cut
-	switch outcome := m.runner.RunQuery(&c, max(unixNanos, state.GetRunTime(m.metadata)), seed); {
+	outcome := m.runner.RunQuery(&c, max(unixNanos, state.GetRunTime(m.metadata)), seed)
+	isLongRun := m.runner.GetConsumedFuel() >= runner.ShortRunFuel
+	if outcome.MissingIndexScan != nil {
+		outcome.MissingIndexScan.IsLongRun = isLongRun
+	}
+	switch {
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ:
-		return newMissingResult(&wire.MissingIndexScan{Reads: r.listMissingReads(&c, outcome.MissingRead)})
+		return newMissingResult(&wire.MissingIndexScan{Reads: r.listMissingReads(&c, outcome.MissingRead), IsLongRun: isLongRun})
 	case outcome.ReferenceVersion != 0 && outcome.ReferenceVersion < cut.ReferenceVersion: // Only lost history leaves it behind the owner.
 		return newMissingResult(&wire.MissingIndexScan{IsCutLost: true})
 	default:

@@ -6,6 +6,6 @@
 
 **Cause.** Each run at a cut was admitted as a new request, so the debt of the earlier ones aborted it. The restarts of a logged attempt are exempt.
 
-**Fix.** A run that has fetched rows, or more than one page, counts as a restart. Its fuel is still charged, so the module's share of the time is the same, but its debt can reach 32 s instead of 1 s before such runs are aborted.
+**Fix.** A run that [follows a long one](late_long_run_escapes_throttle.md) at the same cut counts as a restart. Its fuel is still charged, so the module's share of the time is the same, but its debt can reach 32 s instead of 1 s before such runs are aborted.
 
 **Test.** `TestScanIsNotThrottledByItsOwnEarlierRuns` in `internal/protocol/partition`.

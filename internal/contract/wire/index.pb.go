@@ -702,9 +702,11 @@ type CutRun struct {
 	// The greatest of each module in the answers so far.
 	ExpiryFloors []*ModuleFloor `protobuf:"bytes,7,rep,name=expiry_floors,json=expiryFloors,proto3" json:"expiry_floors,omitempty"`
 	// Set once the home has authorized the query and named another partition for its runs.
-	Location      *RunLocation `protobuf:"bytes,8,opt,name=location,proto3" json:"location,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Location *RunLocation `protobuf:"bytes,8,opt,name=location,proto3" json:"location,omitempty"`
+	// Whether an earlier run at this cut had MissingIndexScan.is_long_run, so that the throttle has admitted the query.
+	FollowsLongRun bool `protobuf:"varint,9,opt,name=follows_long_run,json=followsLongRun,proto3" json:"follows_long_run,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CutRun) Reset() {
@@ -791,6 +793,13 @@ func (x *CutRun) GetLocation() *RunLocation {
 		return x.Location
 	}
 	return nil
+}
+
+func (x *CutRun) GetFollowsLongRun() bool {
+	if x != nil {
+		return x.FollowsLongRun
+	}
+	return false
 }
 
 // RunLocation is the partition of a query's last declared entity, with the versions that were active on its home.
@@ -1047,9 +1056,11 @@ type MissingIndexScan struct {
 	Scan       *IndexScan `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
 	// The answer to a CutRead may have one of these instead: rows that its run lacks, the partition that must run it,
 	// or that the replica cannot read at the cut, so that the query needs another.
-	Reads         []*RowRead   `protobuf:"bytes,5,rep,name=reads,proto3" json:"reads,omitempty"`
-	Location      *RunLocation `protobuf:"bytes,6,opt,name=location,proto3" json:"location,omitempty"`
-	IsCutLost     bool         `protobuf:"varint,7,opt,name=is_cut_lost,json=isCutLost,proto3" json:"is_cut_lost,omitempty"`
+	Reads     []*RowRead   `protobuf:"bytes,5,rep,name=reads,proto3" json:"reads,omitempty"`
+	Location  *RunLocation `protobuf:"bytes,6,opt,name=location,proto3" json:"location,omitempty"`
+	IsCutLost bool         `protobuf:"varint,7,opt,name=is_cut_lost,json=isCutLost,proto3" json:"is_cut_lost,omitempty"`
+	// Set by a run at a cut that has used more fuel than a throttled version gets.
+	IsLongRun     bool `protobuf:"varint,8,opt,name=is_long_run,json=isLongRun,proto3" json:"is_long_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1140,13 @@ func (x *MissingIndexScan) GetLocation() *RunLocation {
 func (x *MissingIndexScan) GetIsCutLost() bool {
 	if x != nil {
 		return x.IsCutLost
+	}
+	return false
+}
+
+func (x *MissingIndexScan) GetIsLongRun() bool {
+	if x != nil {
+		return x.IsLongRun
 	}
 	return false
 }
@@ -1296,7 +1314,7 @@ const file_internal_contract_wire_index_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12+\n" +
-	"\x11reference_version\x18\x04 \x01(\x04R\x10referenceVersion\"\xad\x02\n" +
+	"\x11reference_version\x18\x04 \x01(\x04R\x10referenceVersion\"\xd7\x02\n" +
 	"\x06CutRun\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x18\n" +
@@ -1305,7 +1323,8 @@ const file_internal_contract_wire_index_proto_rawDesc = "" +
 	"\x0efield_presence\x18\x05 \x01(\fR\rfieldPresence\x12)\n" +
 	"\x05reads\x18\x06 \x03(\v2\x13.quorate.v1.RowReadR\x05reads\x12<\n" +
 	"\rexpiry_floors\x18\a \x03(\v2\x17.quorate.v1.ModuleFloorR\fexpiryFloors\x123\n" +
-	"\blocation\x18\b \x01(\v2\x17.quorate.v1.RunLocationR\blocation\"v\n" +
+	"\blocation\x18\b \x01(\v2\x17.quorate.v1.RunLocationR\blocation\x12(\n" +
+	"\x10follows_long_run\x18\t \x01(\bR\x0efollowsLongRun\"v\n" +
 	"\vRunLocation\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1b\n" +
 	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12,\n" +
@@ -1323,7 +1342,7 @@ const file_internal_contract_wire_index_proto_rawDesc = "" +
 	"\x05reads\x18\x03 \x03(\v2\x13.quorate.v1.RowReadR\x05reads\x12<\n" +
 	"\rexpiry_floors\x18\x04 \x03(\v2\x17.quorate.v1.ModuleFloorR\fexpiryFloors\x12\x1d\n" +
 	"\n" +
-	"cursor_key\x18\x05 \x01(\fR\tcursorKey\"\x91\x02\n" +
+	"cursor_key\x18\x05 \x01(\fR\tcursorKey\"\xb1\x02\n" +
 	"\x10MissingIndexScan\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
@@ -1333,7 +1352,8 @@ const file_internal_contract_wire_index_proto_rawDesc = "" +
 	"\x04scan\x18\x04 \x01(\v2\x15.quorate.v1.IndexScanR\x04scan\x12)\n" +
 	"\x05reads\x18\x05 \x03(\v2\x13.quorate.v1.RowReadR\x05reads\x123\n" +
 	"\blocation\x18\x06 \x01(\v2\x17.quorate.v1.RunLocationR\blocation\x12\x1e\n" +
-	"\vis_cut_lost\x18\a \x01(\bR\tisCutLost\"\xba\x02\n" +
+	"\vis_cut_lost\x18\a \x01(\bR\tisCutLost\x12\x1e\n" +
+	"\vis_long_run\x18\b \x01(\bR\tisLongRun\"\xba\x02\n" +
 	"\vIndexStatus\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +

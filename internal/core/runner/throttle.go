@@ -205,8 +205,8 @@ func newThrottledOutcome() *corepb.Outcome {
 // RunQuery runs a query outside an entry, under this replica's own throttle.
 func (r *Runner) RunQuery(c *Call, unixNanos int64, seed audit.Hash) *corepb.Outcome {
 	throttle := r.getQueryThrottle(unixNanos)
-	// A run at a cut repeats the work of the query's earlier ones. The first with a page is admitted as a new request.
-	if isRestart := len(c.CutReads) > 0 || len(c.IndexInputs.GetPages()) > 1; !throttle.admitRun(c, isRestart) {
+	// A run at a cut repeats the work of the query's earlier ones. The first long one is admitted as a new request.
+	if !throttle.admitRun(c, c.Cut.GetRun().GetFollowsLongRun()) {
 		return newThrottledOutcome()
 	}
 	outcome := r.RunHandler(c, c.CutReads, unixNanos, seed)

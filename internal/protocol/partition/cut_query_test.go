@@ -53,6 +53,14 @@ func (c *cutCluster) deployArtifact(artifact *wire.Artifact, controlIndex uint64
 	}
 }
 
+func (c *cutCluster) deployOtherModule() {
+	other, manifest := coretest.NewArtifact("other"), &wire.Manifest{}
+	require.NoError(c.t, manifest.UnmarshalVT(other.Manifest))
+	manifest.Module = "other" // Only a module beside another is charged for long runs.
+	other.Manifest = wire.Marshal(manifest)
+	c.deployArtifact(other, 3)
+}
+
 // runScan runs a strong query with its home on partition 0, which scans the index and then runs script.
 func (c *cutCluster) runScan(script string) *wire.Response {
 	call := &pendingCall{cluster: c.testCluster}
@@ -110,12 +118,20 @@ func TestRetryOfASlowScanBeginsWithItsDiscoveredReads(t *testing.T) {
 
 func TestScanIsNotThrottledByItsOwnEarlierRuns(t *testing.T) {
 	c := newCutCluster(t)
-	other, manifest := coretest.NewArtifact("other"), &wire.Manifest{}
-	require.NoError(t, manifest.UnmarshalVT(other.Manifest))
-	manifest.Module = "other" // Only a module beside another is charged for long runs.
-	other.Manifest = wire.Marshal(manifest)
-	c.deployArtifact(other, 3)
+	c.deployOtherModule()
 	script := "burn " + formatRemoteReads(30)
 	c.requireResult(strings.Repeat("- ", 29)+"-", c.runScan(script))
 	require.Equal(t, wire.Code_CODE_OVERLOADED, c.runScan(script).Code, "the runs must be charged")
+}
+
+func TestFirstLongRunOfAScanIsThrottledAsANewRequest(t *testing.T) {
+	c := newCutCluster(t)
+	c.deployOtherModule()
+	script, code := "get:b/1:0 burn", wire.Code_CODE_OK
+	// Each run owes 184 ms, and a version is throttled beyond 1 s.
+	for runCount := 0; runCount < 20 && code == wire.Code_CODE_OK; runCount++ {
+		code = c.runScan(script).Code
+	}
+	require.Equal(t, wire.Code_CODE_OVERLOADED, code)
+	c.requireResult("-", c.runScan("get:b/1:0"))
 }

@@ -175,7 +175,11 @@ func (q *query) decodeAnswer(partition uint32, response *wire.Response, answer i
 
 // handleRun takes the answer to a run of the handler.
 func (q *query) handleRun(response *wire.Response) {
-	switch missing := response.MissingIndexScan; {
+	missing := response.MissingIndexScan
+	if q.cut != nil && missing.GetIsLongRun() {
+		q.cut.hasLongRun = true
+	}
+	switch {
 	case q.cut != nil && q.cut.positions != nil && mayBeFromEarlierRelease(response):
 		// The first run has accepted the query, so a leader or a version has changed since. A retry judges it again.
 		q.sendRefusal(wire.Code_CODE_UNAVAILABLE, "partition %d changed its leader or a module during the query", q.getRunPartition())
@@ -284,7 +288,7 @@ func (q *query) repeatQuery() {
 	}
 	inputs.CutRead = &wire.CutRead{Run: &wire.CutRun{
 		Module: first.Module, Handler: first.Handler, Payload: first.Payload, Home: first.Home, FieldPresence: first.FieldPresence,
-		Reads: q.cut.reads, ExpiryFloors: q.cut.expiryFloors, Location: q.cut.location,
+		Reads: q.cut.reads, ExpiryFloors: q.cut.expiryFloors, Location: q.cut.location, FollowsLongRun: q.cut.hasLongRun,
 	}}
 	q.sendQuery(partition, q.cut.makeQuery(partition, inputs), q.cut.token, q.handleRun)
 }

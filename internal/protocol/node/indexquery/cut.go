@@ -41,6 +41,7 @@ type cut struct {
 	reads        []*wire.RowRead
 	expiryFloors []*wire.ModuleFloor
 	location     *wire.RunLocation
+	hasLongRun   bool
 	// awaited has the partitions whose position, page or rows are awaited.
 	awaited map[uint32]bool
 }
