@@ -48,13 +48,14 @@ func newView(p *Partition) *view.Replica {
 // connectRecovery creates the components that write the archive, and that deal with lost history.
 func connectRecovery(p *Partition) {
 	c := &p.config
+	p.epochClock = &epochclock.Clock{Replica: p.view}
 	p.coldStartCheck = &coldstart.Check{
 		Replica:        p.view,
 		CheckLostEpoch: func(lostEpoch uint64) { p.leader.checkLostEpoch(lostEpoch) },
 		OnResult:       func() { p.busyTick.ArmAtMultiple(view.BusyTickInterval) },
 		OnHalt:         p.readiness.MarkUnready,
+		OnPass:         p.epochClock.RepeatLostTimeWait,
 	}
-	p.epochClock = &epochclock.Clock{Replica: p.view}
 	p.readiness.Versions = &versiongate.Gate{Replica: p.view, ColdStart: p.coldStartCheck}
 	p.readiness.Replica, p.readiness.ColdStart, p.readiness.Clock = p.view, p.coldStartCheck, p.epochClock
 	p.archiving = archiving.NewDriver(archiving.Config{

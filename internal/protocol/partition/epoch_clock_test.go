@@ -121,11 +121,14 @@ func TestPaymentHoldCoversTheLostTimeInTheArchive(t *testing.T) {
 }
 
 func TestSlowClocksRunNoLostCommandDuringOrAfterAnArchiveOutage(t *testing.T) {
-	c := newArchivedCluster(t)
-	lost := c.loseCommandsWithSlowClocks(15 * time.Second)
-	c.archiveErr = errors.New("outage")
-	c.Schedule(35*time.Second, func() { c.archiveErr = nil })
-	require.Equal(t, wire.Code_CODE_TOO_OLD, c.retryUntilAnswered(lost[0], 100*time.Millisecond, time.Minute))
+	// The comparison and the read of the lost time are each repeated every second, and either may succeed first.
+	for outage := 35 * time.Second; outage < 36*time.Second; outage += 250 * time.Millisecond {
+		c := newArchivedCluster(t)
+		lost := c.loseCommandsWithSlowClocks(15 * time.Second)
+		c.archiveErr = errors.New("outage")
+		c.Schedule(outage, func() { c.archiveErr = nil })
+		require.Equal(t, wire.Code_CODE_TOO_OLD, c.retryUntilAnswered(lost[0], 100*time.Millisecond, time.Minute), outage)
+	}
 }
 
 func TestLostEntriesBeforeTheColdStartDoNotMoveTheFence(t *testing.T) {

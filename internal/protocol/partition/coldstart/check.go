@@ -42,8 +42,8 @@ type Check struct {
 	*view.Replica
 	// CheckLostEpoch is called on a leader whose epoch is not after the one that the archive shows to be lost.
 	CheckLostEpoch func(lostEpoch uint64)
-	// OnResult follows each read of the archive, and OnHalt each that finds the archive ahead.
-	OnResult, OnHalt func()
+	// OnResult follows each read of the archive, OnHalt each that finds the archive ahead, and OnPass the last.
+	OnResult, OnHalt, OnPass func()
 
 	comparison *archiveComparison
 	// isLossAccepted is true from an operator's request until the halt ends, also in a later epoch.
@@ -182,10 +182,13 @@ func (k *Check) compareWithArchive(c *archiveComparison, recordsLoss bool) {
 				return
 			}
 			k.finishComparison(c, tails, err)
-			if err == nil && c.lostTail == nil {
-				if c.hasPassed, c.retryTime = isFinal, finalTime; !isFinal {
-					k.Loop.PostAfter(max(finalTime-k.Loop.GetElapsed(), 0), k.AdvanceColdStartCheck)
-				}
+			if err != nil || c.lostTail != nil || k.GetMachine() == nil {
+				return
+			}
+			if c.hasPassed, c.retryTime = isFinal, finalTime; isFinal {
+				k.OnPass()
+			} else {
+				k.Loop.PostAfter(max(finalTime-k.Loop.GetElapsed(), 0), k.AdvanceColdStartCheck)
 			}
 		})
 	})

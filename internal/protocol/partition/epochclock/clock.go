@@ -60,8 +60,9 @@ type epochEstimate struct {
 	nextRequestTime time.Duration
 	answeredNodes   []group.NodeID
 
-	// hasArchiveResult is true after the first answer or error.
+	// hasArchiveResult is true after the first answer or error since archiveWaitStartTime.
 	hasAskedArchive, hasArchiveResult bool
+	archiveWaitStartTime              time.Duration
 	// lostUntilUnixNanos is the end of the lost history, if the archive shows that it is after the cold start's time.
 	lostUntilUnixNanos int64
 	// hasLostTime is true after a read without an error.
@@ -131,7 +132,7 @@ func (k *Clock) GetEpochClockReason() string {
 		return "the clocks of the cold start were behind the lost entries in the archive; correct them, or wait until " +
 			time.Unix(0, c.lostUntilUnixNanos).UTC().Format(time.RFC3339)
 	case waited < EpochAgeTimeout && slices.ContainsFunc(k.Status.Voters, k.awaitsEpochAge),
-		waited < lostTimeTimeout && k.Archive != nil && !c.hasArchiveResult:
+		k.Loop.GetElapsed()-max(c.firstReadingTime, c.archiveWaitStartTime) < lostTimeTimeout && k.Archive != nil && !c.hasArchiveResult:
 		return checkReason
 	}
 	return ""
@@ -207,6 +208,14 @@ func (k *Clock) findLostTime(epochs []*corepb.Epoch, retryDelay time.Duration) {
 			k.findLostTime(epochs, retryDelay)
 		})
 	})
+}
+
+// RepeatLostTimeWait makes commands wait for another read, unless one has succeeded. The archive may just have returned.
+func (k *Clock) RepeatLostTimeWait() {
+	if c := &k.estimate; c.hasAskedArchive && !c.hasLostTime && c.epoch == k.GetMachine().GetLineage().GetEpoch() {
+		c.hasArchiveResult, c.archiveWaitStartTime = false, k.Loop.GetElapsed()
+		k.readLostTime(k.GetMachine().GetLineage().ListEpochs(), func() {})
+	}
 }
 
 // AwaitsLostTime reports whether a payment hold's period may still be too short. It does not wait for findLostTime's next retry.
