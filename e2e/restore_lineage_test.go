@@ -159,7 +159,9 @@ func TestReturningOriginalDoesNotDisplaceItsSuccessor(t *testing.T) {
 
 	// The original has a cold start without its mount, and so begins a later epoch than its successor's.
 	require.NoError(t, errors.Join(os.Remove(l.mountPath), original.Start()))
-	waitForLogLine(t, original.Process, "cannot compare the log with the archive")
+	for partition := range l.old.PartitionCount {
+		waitForLogLine(t, original.Process, fmt.Sprintf(`the partition waits for that" node=n1 partition=%d`, partition))
+	}
 	require.NoError(t, os.Symlink(l.location.URL, l.mountPath))
 	waitForLogLine(t, original.Process, successor.ErrSuperseded.Error())
 	original.Kill()

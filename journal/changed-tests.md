@@ -1064,17 +1064,15 @@ A model that wrote none of these changes read them.
 
 ## A cold start that waits for the archive
 
-No second model has read these changes.
-
-| Change | Reason |
-|---|---|
-| `TestColdStartDuringAnArchiveOutageServesAndHaltsLater` and `TestUnreadableArchiveDelaysNoCommandAndMovesTheFenceLater` are replaced by tests that require refusals | They asserted [the bug](bugs/old_disks_serve_while_archive_unreadable.md). |
-| `losePauseChanges`, `TestRetryOfACommittedDeclineSucceedsDuringAHold`, `TestListingRevealsAnOldCopyOfTheArchive` and `TestLookupFindsAnAcknowledgedEventThatARestoreHasLost` send their first request 3 s after the cold start instead of 2 s | The partition serves after 2.25 s. The requests still fall within the hold. |
-| `TestColdStartAcrossAnAcceptedGapHasAManualHold` and `TestReturningOriginalDoesNotDisplaceItsSuccessor` no longer wait for service without the archive | There is none. The first now requires `not serving`. |
-| `TestVersionFromAnEarlierControlLeaderRunsOnlyUnderItsProtocol` requires that no request runs, instead of a refused activation | A leader [cannot refuse that](bugs/old_nodes_accept_later_feature.md). |
-| `TestKeptTokensOmitOneRevokedInAnArchiveOutage` is replaced by `TestWithdrawalOfATokenSucceedsOnlyOnceARestoreWouldKeepIt` | No restore can know a revocation that never left the lost cluster. The test requires that it does not succeed. |
-| The checker's `restartOriginal` requires a leader that does not serve in every partition, instead of service | An original that has a cold start without the archive no longer serves. It still begins later epochs, and must still stop once the archive returns. |
-| `TestCutOffNodeStopsAcceptingARevokedToken` also removes the archive | The isolated node now [reads the revocation there](bugs/revoked_token_after_split.md), and answered 401 instead of 503. Without the archive, only the lease can stop it, as before. |
+| Change | Reason | Second reading, by a model |
+|---|---|---|
+| `TestColdStartDuringAnArchiveOutageServesAndHaltsLater` and `TestUnreadableArchiveDelaysNoCommandAndMovesTheFenceLater` are replaced by tests that require refusals | They asserted [the bug](bugs/old_disks_serve_while_archive_unreadable.md). | The first is stricter. **The second passed only for its one timing**, and hid [a bug](bugs/lost_time_is_read_after_comparison.md). It now ends the outage at four times. |
+| `losePauseChanges`, `TestRetryOfACommittedDeclineSucceedsDuringAHold`, `TestListingRevealsAnOldCopyOfTheArchive` and `TestLookupFindsAnAcknowledgedEventThatARestoreHasLost` send their first request 3 s after the cold start instead of 2 s | The partition serves after 2.25 s. The requests still fall within the hold. | As strict: each still requires the hold, or the state before the look-up, after its request. |
+| `TestColdStartAcrossAnAcceptedGapHasAManualHold` and `TestReturningOriginalDoesNotDisplaceItsSuccessor` no longer wait for service without the archive | There is none. The first now requires `not serving`. | The first is as strict. **The second was weaker:** it waited for one partition's new epoch instead of each. Restored. |
+| `TestVersionFromAnEarlierControlLeaderRunsOnlyUnderItsProtocol` requires that no request runs, instead of a refused activation | A leader [cannot refuse that](bugs/old_nodes_accept_later_feature.md). | As strict: the harm was the run, and it also requires service after the finalization. |
+| `TestKeptTokensOmitOneRevokedInAnArchiveOutage` is replaced by `TestWithdrawalOfATokenSucceedsOnlyOnceARestoreWouldKeepIt` | No restore can know a revocation that never left the lost cluster. The test requires that it does not succeed. | As strict for a revocation that succeeds, and it adds rotations and `--new-archive`. |
+| The checker's `restartOriginal` requires a leader that does not serve in every partition, instead of service | An original that has a cold start without the archive no longer serves. It still begins later epochs, and must still stop once the archive returns. | As strict for the epochs, since a leader after a reboot has begun one. But every cold start has a leader that does not serve at first, so it did not check the wait. It now requires 5 s without service. |
+| `TestCutOffNodeStopsAcceptingARevokedToken` also removes the archive | The isolated node now [reads the revocation there](bugs/revoked_token_after_split.md), and answered 401 instead of 503. Without the archive, only the lease can stop it, as before. | As strict. |
 
 ## Memory, admission and narrow links
 

@@ -8,12 +8,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
+
+// archiveWaitDuration exceeds the time that a cold start takes with its archive.
+const archiveWaitDuration = 5 * time.Second
 
 func (r *restoreRun) restoreAgain(ctx context.Context) (detail string, err error) {
 	if err := r.restartOriginal(ctx); err != nil {
@@ -63,6 +68,12 @@ func (r *restoreRun) restartOriginal(ctx context.Context) error {
 	defer oldClient.Close()
 	if err := retryUntilRecovered(ctx, func() error { return checkAwaitsArchive(ctx, oldClient) }); err != nil {
 		return fmt.Errorf("start the original without its archive: %w", err)
+	}
+	// No partition serves in the first seconds of any cold start, so the refusal must outlast them.
+	for deadline := time.Now().Add(archiveWaitDuration); time.Now().Before(deadline) && delay.SleepFor(ctx, pollInterval); {
+		if status, err := oldClient.GetStatus(ctx); err == nil && slices.ContainsFunc(status.Partitions, func(p client.PartitionStatus) bool { return p.Serving }) {
+			return errors.New("a partition of the original serves after a cold start without its archive")
+		}
 	}
 	err = os.Symlink(r.archive.URL, mountPath)
 	for index := 0; index < len(nodes) && err == nil; index++ {
