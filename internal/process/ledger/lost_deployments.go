@@ -7,18 +7,21 @@ import (
 	"math"
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 )
 
-// ListLostDeployments returns the activations from sinceUnixNanos on that the history of epochs may lack. Unlike
+// ListLostDeployments returns the activations from sinceUnixNanos on that the history of end may lack. Unlike
 // ListLostDecisions, it needs no segment of the last epoch, and so can include one that is kept.
-// With ErrUnreadableLoss it returns those that it could read.
-func (a *Archive) ListLostDeployments(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, sinceUnixNanos int64) ([]LostDecision, error) {
+// With ErrUnreadableLoss it returns those that it could read. It fails for a location that lacks end, such as an empty mount point.
+func (a *Archive) ListLostDeployments(ctx context.Context, end End, sinceUnixNanos int64) ([]LostDecision, error) {
+	if err := a.CheckEnd(ctx, end); err != nil {
+		return nil, err
+	}
 	var decisions []LostDecision
+	partition := end.Partition
 	lineages, readErr := a.readAllLineages(ctx, partition)
 	for _, lineage := range lineages {
-		if fork := findFork(epochs, lineage.Epochs); fork != nil {
+		if fork := findFork(end.Epochs, lineage.Epochs); fork != nil {
 			described, err := a.describeDecisionsAfter(ctx, getEpochPrefix(partition, lineage.GetEpochID()), fork, sinceUnixNanos)
 			decisions, readErr = append(decisions, described...), cmp.Or(readErr, err)
 		}

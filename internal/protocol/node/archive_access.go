@@ -1,7 +1,7 @@
 package node
 
 // A leader that cannot write to the archive holds up the payouts of every partition, so it hands over to a replica that can.
-// While no node reaches the archive, leadership stays where it is.
+// While no node reaches the archive, failed writes move no leadership.
 
 import (
 	"time"

@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
+	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
@@ -149,7 +150,7 @@ func (m *machine) startProcess() {
 		ID: m.id, Cluster: c.config, Runtime: m.process, Network: m, Store: store, Logger: slog.New(slog.DiscardHandler),
 		Loader: cmp.Or[execution.Loader](c.loader, emptyModule{}), VerifyArtifact: func(*wire.Artifact) error { return nil },
 		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
-		OnFault: m.reportFault, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
+		GatewayClient: simgateway.New(c.scheduler), OnFault: m.reportFault, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
 		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck }, Archive: archive, Backups: c.backups, ReadCPUShares: m.readCPUShares,
 	})
 	require.NoError(c.t, err)

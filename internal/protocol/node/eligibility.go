@@ -26,7 +26,8 @@ type eligibilityState struct {
 	isArchiveStalledAlone bool
 }
 
-// updateLeaderEligibility moves leadership away from an untrusted clock, a stalling process or stalled archive writes.
+// updateLeaderEligibility moves leadership away from an untrusted clock, a stalling process, stalled archive writes,
+// or a replica that must first read the archive. The others may have read it before an outage.
 // If no replica's clock is trusted the leader stays, because it can still serve reads.
 func (e *leaderEligibility) updateLeaderEligibility() {
 	isTrusted := e.guard.IsTrusted()
@@ -34,7 +35,7 @@ func (e *leaderEligibility) updateLeaderEligibility() {
 		state := &e.states[hosted.Entry.Index]
 		e.updateArchiveStall(hosted, state)
 		isIneligible := !isTrusted && e.gossiper.HasPeerWithTrustedClock(hosted.Entry) || e.gossiper.IsStallingAlone(hosted.Entry) ||
-			state.isArchiveStalledAlone
+			state.isArchiveStalledAlone || hosted.Partition != nil && hosted.Partition.AwaitsArchive()
 		if isIneligible != state.isIneligible {
 			state.isIneligible = isIneligible
 			hosted.Replica.SetLeaderEligible(!isIneligible)

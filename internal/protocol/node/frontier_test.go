@@ -33,6 +33,7 @@ type archivedCluster struct {
 	keepsMarkers bool
 	// addedLatency lengthens each task of the archive.
 	addedLatency time.Duration
+	isUnreadable bool
 }
 
 type archiveClient struct {
@@ -48,8 +49,8 @@ func (a archiveClient) WriteSegment(context.Context, *auditlog.Segment, *config.
 	return nil
 }
 
-func (archiveClient) ListTails(context.Context, ledger.End, *config.Cluster) ([]ledger.Tail, error) {
-	return nil, nil
+func (a archiveClient) ListTails(context.Context, ledger.End, *config.Cluster) ([]ledger.Tail, error) {
+	return nil, a.getReadError()
 }
 
 func (c *archivedCluster) startWithArchive(t *testing.T, cluster *config.Cluster) {

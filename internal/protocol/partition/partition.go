@@ -201,6 +201,9 @@ func New(configuration Config) *Partition {
 // command if it led. It is safe for concurrent use.
 func (p *Partition) IsReady() bool { return p.readiness.IsReady() }
 
+// AwaitsArchive reports whether this replica, as a leader, would refuse commands until it reads the archive. It is safe for concurrent use.
+func (p *Partition) AwaitsArchive() bool { return p.readiness.AwaitsArchive() }
+
 // IsStarting implements group.Starter.
 func (p *Partition) IsStarting() bool { return p.readiness.IsComparing() }
 

@@ -39,7 +39,9 @@ func (p *Partition) runBusyTick() {
 		return
 	}
 	p.epochClock.CheckEpochClock()
-	p.readiness.Versions.AdvanceSearch()
+	if p.readiness.AdvanceArchiveReads(); p.machine == nil {
+		return
+	}
 	p.readiness.UpdateReadiness(p.verifier)
 	p.outcomes.WakeLockWaiters()
 	p.queries.WakeSessionWaiters()
@@ -61,7 +63,9 @@ func (p *Partition) runIdleTick() {
 	}
 	p.queries.DropExpiredRows()
 	p.epochClock.CheckEpochClock()
-	p.readiness.Versions.AdvanceSearch()
+	if p.readiness.AdvanceArchiveReads(); p.machine == nil {
+		return
+	}
 	p.digests.PollDigests(p.digests.Tracker.ListDifferingPeers()) // A diverged peer then polls the others.
 	if p.status.CaughtUp && p.machine != nil {
 		p.verifier.AnnounceKey(p.status.Leader)

@@ -7,12 +7,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"gocloud.dev/blob/memblob"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/partition/versiongate"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
@@ -74,6 +78,20 @@ func TestBarOfALostDeploymentOutlastsAColdStartAndEndsWithTheRelease(t *testing.
 	c.group.beginEpoch(4)
 	c.RunFor(3 * time.Second)
 	c.requireResult("3", c.call(c.newCommand("add:a/1:a", "a/1")))
+}
+
+func TestEmptyMountPointLiftsNoBar(t *testing.T) {
+	c, _, _ := loseRequiringDeployment(t)
+	mounted := c.archive.Client
+	c.archive.Client = ledger.NewArchiveAt(blobstore.New(memblob.OpenBucket(nil), func() ([]blobstore.Key, error) { return []blobstore.Key{{}}, nil }))
+	// A new process has an empty gate.
+	gate := c.group.getLeader().readiness.Versions
+	*gate = versiongate.Gate{Replica: gate.Replica, ColdStart: gate.ColdStart}
+	c.RunFor(30 * time.Second)
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.call(c.newCommand("add:a/1:a", "a/1")).Code)
+	c.archive.Client = mounted
+	c.RunFor(10 * time.Second)
+	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
 }
 
 func TestNewLeaderTakesCommandsDuringAHoldAndAnArchiveOutage(t *testing.T) {

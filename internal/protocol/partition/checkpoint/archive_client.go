@@ -24,7 +24,7 @@ type ArchiveClient interface {
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, scan ledger.HomeScan,
 	) (ledger.HomeScan, error)
 	ListLostDecisions(ctx context.Context, partition group.ID, epochID uint64, sinceUnixNanos int64) ([]ledger.LostDecision, error)
-	ListLostDeployments(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, sinceUnixNanos int64) ([]ledger.LostDecision, error)
+	ListLostDeployments(ctx context.Context, end ledger.End, sinceUnixNanos int64) ([]ledger.LostDecision, error)
 	FindDiscardingEpoch(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 	) (uint64, error)

@@ -20,8 +20,8 @@ type Gate struct {
 	Clock     *epochclock.Clock
 	Versions  *versiongate.Gate
 
-	isReady, isComparing atomic.Bool
-	fenceUnixNanos       atomic.Int64
+	isReady, isComparing, awaitsArchive atomic.Bool
+	fenceUnixNanos                      atomic.Int64
 	// leaderFence is nil unless the replica leads.
 	leaderFence atomic.Pointer[int64]
 	// keyCertificationDeadline is 0 unless readiness waits for the certification of the node's key.
@@ -33,6 +33,15 @@ func (g *Gate) IsReady() bool { return g.isReady.Load() }
 
 // IsComparing reports whether the partition waits for its peers after a cold start. It is safe for concurrent use.
 func (g *Gate) IsComparing() bool { return g.isComparing.Load() }
+
+// AwaitsArchive reports whether this replica, as a leader, would refuse commands until it reads the archive. It is safe for concurrent use.
+func (g *Gate) AwaitsArchive() bool { return g.awaitsArchive.Load() }
+
+// AdvanceArchiveReads runs at each tick. It can drop the machine.
+func (g *Gate) AdvanceArchiveReads() {
+	lacksComparison := g.ColdStart.IsComparisonStalled() && g.ColdStart.GetColdStartReason() != ""
+	g.awaitsArchive.Store(g.Versions.AdvanceSearch() || lacksComparison)
+}
 
 // MarkUnready makes IsReady false until the next successful UpdateReadiness.
 func (g *Gate) MarkUnready() { g.isReady.Store(false) }

@@ -52,37 +52,49 @@ func (g *Gate) findLoss() (sinceUnixNanos int64, isKnown bool) {
 }
 
 // AdvanceSearch runs at each tick of every replica, so that an election does not wait for the archive.
-// It reports whether commands must wait for the search.
-func (g *Gate) AdvanceSearch() bool {
+// It reports whether commands must wait for a search that other replicas may have finished. It can drop the machine.
+func (g *Gate) AdvanceSearch() (isBehind bool) {
+	lost, isAwaited := g.findPendingSearch()
+	if lost != nil && !lost.isReading && g.ColdStart.MayArchiveEpoch() {
+		g.readLostDeployments(lost)
+	}
+	return isAwaited && (lost.hasFailed || !lost.followsComparison)
+}
+
+// findPendingSearch returns nil unless the replica has yet to read the lost deployments. isAwaited is true if commands wait for that.
+func (g *Gate) findPendingSearch() (_ *lostDeployments, isAwaited bool) {
 	if g.Archive == nil || !g.Status.CaughtUp {
-		return false
+		return nil, false
 	}
 	sinceUnixNanos, isKnown := g.findLoss()
 	if sinceUnixNanos == 0 {
-		return false
+		return nil, false
 	}
 	if epochID := g.GetMachine().GetLineage().GetEpoch(); g.lost == nil || g.lost.epochID != epochID || g.lost.sinceUnixNanos > sinceUnixNanos {
 		g.lost = &lostDeployments{epochID: epochID, sinceUnixNanos: sinceUnixNanos, followsComparison: !g.ColdStart.MayArchiveEpoch()}
 	}
-	if !g.lost.isRead && !g.lost.isReading && g.ColdStart.MayArchiveEpoch() {
-		g.readLostDeployments(g.lost)
+	if g.lost.isRead {
+		return nil, false
 	}
-	return !g.lost.isRead && (isKnown || g.lost.followsComparison)
+	return g.lost, isKnown || g.lost.followsComparison
 }
 
 // GetUncheckedReason is empty unless this replica leads and must first learn which deployments are lost.
 func (g *Gate) GetUncheckedReason() string {
-	if g.AdvanceSearch() && g.IsLeading() {
+	if _, isAwaited := g.findPendingSearch(); isAwaited && g.IsLeading() {
 		return "the partition has had a cold start, and its leader is searching the archive for lost deployments"
 	}
 	return ""
 }
 
 func (g *Gate) readLostDeployments(lost *lostDeployments) {
-	epochs := g.GetMachine().GetLineage().ListEpochs()
+	end, err := ledger.ReadEnd(g.ID, g.GetMachine())
+	if !g.CheckRead(err) {
+		return
+	}
 	lost.isReading = true
 	g.Archive.RunTask(readTimeout, func(ctx context.Context) {
-		deployments, err := g.Archive.Client.ListLostDeployments(ctx, g.ID, epochs, lost.sinceUnixNanos-int64(lossStartMargin))
+		deployments, err := g.Archive.Client.ListLostDeployments(ctx, end, lost.sinceUnixNanos-int64(lossStartMargin))
 		g.Loop.Post(func() {
 			if err != nil && !lost.hasFailed {
 				g.Logger.Warn("cannot search the archive for lost deployments", "partition", g.ID, "error", err)
