@@ -20,7 +20,7 @@ archive after a power loss, fell with [`old_disks_serve_while_archive_unreadable
 At first only leaders read them, so a change of leader during a hold and an archive outage stopped commands (`TestNewLeaderTakesCommandsDuringAHoldAndAnArchiveOutage`). After an ordinary cold start, that is the lineages and
 usually no segment. After `--until`, it is all that was discarded; that time was not measured.
 
-Two later faults of this fix are [`restarted_leader_waits_for_archive`](restarted_leader_waits_for_archive.md) and [`empty_mount_lifts_bar`](empty_mount_lifts_bar.md).
+Later faults of this fix are [`send_reaches_barred_version`](send_reaches_barred_version.md), [`restarted_leader_waits_for_archive`](restarted_leader_waits_for_archive.md) and [`empty_mount_lifts_bar`](empty_mount_lifts_bar.md).
 
 **Not covered.** A partition that had not archived the activation cannot know it. Neither can one whose segment with it is unreadable three times. Sends and timers that the version had accepted still run. No money leaves on any of these, as before.
 

@@ -8,7 +8,7 @@ and this build's leaders then ran the module with the feature ignored: without i
 **Cause.** The check was in the command line, the receiving node and the control leader. A partition made none.
 
 **Fix.** The activation stands, since refusing it would split the partitions between two versions. But this build refuses the module's commands and queries as `unavailable`, and names `finalize-upgrade`, until
-the partition's protocol has every feature of that version and of its callees (`partition/versiongate`). No entry changes. What a leader of an earlier release admits is beyond any fix, and is part of `K8`.
+the partition's protocol has every feature of that version and of its callees and receivers (`partition/versiongate`). No entry changes. What a leader of an earlier release admits is beyond any fix, and is part of `K8`.
 
 **Cost.** Such a module stops from the upgrade of its leader until the finalization or a rollback. Below protocol 4, a replica reads each active artifact once.
 

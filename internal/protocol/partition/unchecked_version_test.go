@@ -80,6 +80,27 @@ func TestBarOfALostDeploymentOutlastsAColdStartAndEndsWithTheRelease(t *testing.
 	c.requireResult("3", c.call(c.newCommand("add:a/1:a", "a/1")))
 }
 
+func TestBarCoversTheModulesThatCallOrSendToIt(t *testing.T) {
+	c, _, kept := loseRequiringDeployment(t)
+	deployModule := func(name string, addReferences func(*wire.Manifest)) *wire.Response {
+		c.activateChangedManifest(func(manifest *wire.Manifest) {
+			manifest.Module = name
+			addReferences(manifest)
+		})
+		command := c.newCommand("add:a/1:a", "a/1")
+		command.GetCommand().Module = name
+		return c.call(command)
+	}
+	require.NotNil(t, deployModule("unrelated", func(manifest *wire.Manifest) { coretest.AddTargets(manifest, "unrelated") }).Receipt)
+	for _, response := range []*wire.Response{
+		deployModule("caller", func(manifest *wire.Manifest) { coretest.AddImports(manifest, kept.GetCommand().Module) }),
+		deployModule("sender", func(manifest *wire.Manifest) { coretest.AddTargets(manifest, kept.GetCommand().Module) }),
+		deployModule("indirect", func(manifest *wire.Manifest) { coretest.AddTargets(manifest, "caller") }),
+	} {
+		require.Contains(t, response.Message, "Module.Required")
+	}
+}
+
 func TestEmptyMountPointLiftsNoBar(t *testing.T) {
 	c, _, _ := loseRequiringDeployment(t)
 	mounted := c.archive.Client

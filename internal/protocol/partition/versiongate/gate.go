@@ -5,6 +5,7 @@ package versiongate
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -38,10 +39,10 @@ func (g *Gate) RefuseCommand(r *request.Request) bool {
 	}
 	var err error
 	if bars := g.listBars(); len(bars) > 0 {
-		err = g.checkVersions(r.GetCommand().Module, func(active *modules.Version) error { return checkBars(bars, active) })
+		err = g.checkVersions(r.GetCommand().Module, true, func(active *modules.Version) error { return checkBars(bars, active) })
 	}
 	if err == nil && !g.hasAllFeatures() {
-		err = g.checkVersions(r.GetCommand().Module, g.checkFeatures)
+		err = g.checkVersions(r.GetCommand().Module, true, g.checkFeatures)
 	}
 	return err != nil && !g.GetMachine().HasEarlierResult(r.GetCommand()) && g.refuseRequest(r, err)
 }
@@ -51,7 +52,7 @@ func (g *Gate) RefuseQuery(r *request.Request) bool {
 	if g.hasAllFeatures() {
 		return false
 	}
-	err := g.checkVersions(r.GetQuery().GetModule(), g.checkFeatures)
+	err := g.checkVersions(r.GetQuery().GetModule(), false, g.checkFeatures)
 	return err != nil && g.refuseRequest(r, err)
 }
 
@@ -60,19 +61,30 @@ func (g *Gate) refuseRequest(r *request.Request, err error) bool {
 	return true
 }
 
-// checkVersions returns the first error of check for the active version of module, or for one that it can call.
-func (g *Gate) checkVersions(module string, check func(*modules.Version) error) error {
-	table := g.GetMachine().GetModules()
-	root := table.GetActiveVersion(module)
-	if root == nil {
-		return nil
-	}
-	for _, callee := range table.LinkActiveVersions(root).ListVersions() {
-		if err := check(callee); err != nil {
+// checkVersions returns the first error of check for the active version of module, or for one that it can call, also
+// indirectly. With followsSends, that includes those that it can send to, since nothing refuses a send once it has committed.
+func (g *Gate) checkVersions(module string, followsSends bool, check func(*modules.Version) error) error {
+	names := append(make([]string, 0, 8), module)
+	for index := 0; index < len(names); index++ {
+		active := g.GetMachine().GetModules().GetActiveVersion(names[index])
+		if active == nil {
+			continue
+		}
+		if err := check(active); err != nil {
 			return err
 		}
+		for _, imported := range active.Manifest.Imports {
+			if !slices.Contains(names, imported.Module) {
+				names = append(names, imported.Module)
+			}
+		}
+		for _, target := range active.Manifest.Targets {
+			if followsSends && !slices.Contains(names, target.Module) {
+				names = append(names, target.Module)
+			}
+		}
 	}
-	return check(root)
+	return nil
 }
 
 func (g *Gate) hasAllFeatures() bool {
