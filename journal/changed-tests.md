@@ -1097,6 +1097,7 @@ A second model has read these changes, and found each as strict as before.
 | `TestLockedEntityDelaysOnlyItsOwnLostPayment` and `TestRestoredClusterDoesNotKnowTheGatewaysOfItsLostHistory` call changed signatures | Their assertions are the same. |
 
 `TestListOfPendingIntentsHasThoseOfEveryEarlierReceipt` requires the logged intent and `awaits_outcome` during a stranded lock, [instead of a refusal](bugs/effect_list_trails_receipt.md). No second model has read that.
+`TestHoldEndsAfterTheLossOfOverTwoMillionPayments` now gives up at the third reading, which is stricter. On the matcher before the parts it then fails in 46 s, where it had still run after 6 minutes.
 
 ## Backups and key rotation
 

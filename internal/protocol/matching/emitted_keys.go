@@ -29,6 +29,8 @@ const (
 	// keyInDoubt is set if an operator has declined the key, or if it has an intent that is not pending.
 	keyInDoubt
 	keyListed
+	// keyInEarlierPart is set if a part of the comparison has had the key. Unlike keyListed, it outlasts a discarded listing.
+	keyInEarlierPart
 )
 
 // keyIndex has the keys that were finished in a listing's period, and those that it has listed. A nil one stays empty.

@@ -31,6 +31,8 @@ type listingReader struct {
 	// batch has the payments that have not been compared, and kept the candidates among the others.
 	batch, kept map[string]*candidate
 	batchCount  int
+	// hasEarlierPart is true once a key has keyInEarlierPart.
+	hasEarlierPart bool
 	// keys is nil for a statement, whose payments are all in memory and form one batch.
 	keys *keyIndex
 	// position has no pages until the first one has been accepted.
@@ -120,6 +122,10 @@ func (r *listingReader) addPayment(key string, body []byte) (isFinished bool) {
 		stepFindFinishedKey.Record()
 		return true
 	}
+	// A cursor can expire while a part is recorded. The next reading then needs no work for that part, and gets further.
+	if flags&(keyInEarlierPart|keyListed) == keyInEarlierPart {
+		return false
+	}
 	if earlier := r.batch[key]; earlier != nil {
 		earlier.isRepeated = true
 	} else if earlier := r.kept[key]; earlier != nil {
@@ -140,12 +146,14 @@ func (r *listingReader) keepCandidates(done func(error)) {
 }
 
 // takeCandidates keeps only their keys, even beyond maxIndexedKeyCount, so that a later page's repeat of one is noticed.
+// The reader advances again only once they are recorded and marked.
 func (r *listingReader) takeCandidates() map[string]*candidate {
 	taken := r.kept
 	if r.kept = map[string]*candidate{}; !r.hasLastPage() {
 		for key := range taken {
-			r.keys.flagsByKey[makeShortKey(key)] |= keyListed
+			r.keys.flagsByKey[makeShortKey(key)] |= keyListed | keyInEarlierPart
 		}
+		r.hasEarlierPart = true
 	}
 	return taken
 }

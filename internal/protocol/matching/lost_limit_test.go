@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,25 +31,42 @@ type largeLoss struct {
 	isRecorded, isMarked []bool
 	kinds                []wire.LostPaymentKind
 	markStepCount        int
+	readingCount         int
 	// maxUnrecordedCount is the greatest number of keys that were listed and not recorded.
 	writeCount, maxUnrecordedCount int
 	recordState                    wire.LostPaymentState
 }
 
-func startLargeLoss(pendingCount, paymentCount int, isRepeating bool) *largeLoss {
+func newLargeLoss(pendingCount, paymentCount int, isRepeating bool) *largeLoss {
 	l := &largeLoss{
 		heldPartition: newHeldPartition(), pendingCount: pendingCount, paymentCount: paymentCount, isRepeating: isRepeating,
 		isRecorded: make([]bool, paymentCount), isMarked: make([]bool, paymentCount), kinds: make([]wire.LostPaymentKind, paymentCount),
 	}
 	l.gateway.RequestsPerSecond, l.interceptRequest = 1000, l.answerRequest
-	l.startMatcher(l)
-	l.RunUntil(10*time.Minute, func() bool { return l.hold.GetStage() != wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING })
 	return l
+}
+
+func startLargeLoss(pendingCount, paymentCount int, isRepeating bool) *largeLoss {
+	l := newLargeLoss(pendingCount, paymentCount, isRepeating)
+	l.runComparison(l)
+	return l
+}
+
+// runComparison gives up at the third reading, since repeating them for ten minutes would exceed the test's timeout.
+func (l *largeLoss) runComparison(gateway executor.Client) {
+	hasEnded := func() bool {
+		return l.hold.GetStage() != wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING || l.readingCount > 2
+	}
+	l.startMatcherUntil(gateway, hasEnded)
+	l.RunUntil(10*time.Minute, hasEnded)
 }
 
 func (l *largeLoss) StartCall(call executor.Call, done func(executor.Reply)) {
 	query, _ := url.ParseQuery(call.ListQuery)
 	offset, _ := strconv.Atoi(query.Get("cursor"))
+	if offset == 0 {
+		l.readingCount++
+	}
 	listedCount, nextCursor := l.paymentCount, ""
 	if l.isRepeating {
 		listedCount++
@@ -136,4 +154,43 @@ func TestLossInALaterPartMarksThePaidIntentsOfTheEarlierOnes(t *testing.T) {
 	l := startLargeLoss(comparisonBatchCount+1, comparisonBatchCount+2, false)
 	require.Equal(t, wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE, l.hold.GetStage())
 	require.Equal(t, []int{l.pendingCount, -1}, []int{slices.Index(l.isRecorded, true), slices.Index(l.isMarked, false)})
+}
+
+// expiringCursorGateway refuses every cursor that precedes a reading of the records.
+type expiringCursorGateway struct {
+	*largeLoss
+	hasExpired bool
+}
+
+func (g *expiringCursorGateway) StartCall(call executor.Call, done func(executor.Reply)) {
+	if !strings.Contains(call.ListQuery, "cursor=") {
+		g.hasExpired = false
+	}
+	if g.hasExpired {
+		done(executor.Reply{Status: http.StatusBadRequest})
+	} else {
+		g.largeLoss.StartCall(call, done)
+	}
+}
+
+func TestComparisonEndsAlthoughEachPartOutlastsTheCursor(t *testing.T) {
+	l := newLargeLoss(0, comparisonBatchCount+1, true)
+	gateway, keyScanCount := &expiringCursorGateway{largeLoss: l}, 0
+	l.hold.CanSaveListing = true
+	l.interceptRequest = func(request *wire.Request) *wire.Response {
+		// A successor would apply these cursors to all stored payments, of which the scan has omitted the first part.
+		require.Nil(t, request.GetEffectOperation().GetMatching().GetSaveListing().GetRowScan())
+		if scan := request.GetListEffects().GetScan(); scan.GetKind() == wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS {
+			gateway.hasExpired = true
+		} else if scan != nil && scan.Kind == wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS && gateway.readingCount > 1 {
+			if keyScanCount++; keyScanCount < maxPageRetryCount {
+				return &wire.Response{Code: wire.Code_CODE_UNAVAILABLE}
+			}
+		}
+		return l.answerRequest(request)
+	}
+	l.runComparison(gateway)
+	require.Equal(t, wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE, l.hold.Stage)
+	require.Equal(t, []int{2, -1, -1}, []int{gateway.readingCount, slices.Index(l.isRecorded, false), slices.Index(l.isMarked, false)})
+	require.Equal(t, []wire.LostPaymentKind{wire.LostPaymentKind_LOST_PAYMENT_KIND_REPEATED, wire.LostPaymentKind_LOST_PAYMENT_KIND_MISSING}, l.kinds[:2])
 }

@@ -17,7 +17,7 @@ func (s *listingStorage) loadRowScan(stored *wire.RowScanProgress) {
 // since the scans before this one may end without the intent of a key that they take for finished.
 func (r *listingReader) createStoredRowScan() *clusterScan {
 	scan := r.createRowScan()
-	if r.batchCount > 1 || !r.hasLastPage() {
+	if r.batchCount > 1 || r.hasEarlierPart || !r.hasLastPage() {
 		return scan
 	}
 	r.storage.rowScan = scan
