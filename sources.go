@@ -6,5 +6,5 @@ import "embed"
 // ModuleSources holds go.mod, the SDK, the examples and the checker's modules, at their paths in the repository.
 //
 //go:embed go.mod sdk examples/claims examples/starter examples/transfers internal/testmodules/calls
-//go:embed internal/testmodules/billing internal/testmodules/prices
+//go:embed internal/testmodules/billing internal/testmodules/prices internal/testmodules/purchases
 var ModuleSources embed.FS

@@ -101,6 +101,17 @@ func TestFaultCatalogueReferenceTables(t *testing.T) {
 	runFaultScenario(t, faultScenario{faults: []string{"reference", "deploy", "kill", "partition", "wipe", "kill-all"}})
 }
 
+//ci:cpus 4
+func TestFaultCatalogueJobsAndExpiry(t *testing.T) {
+	runFaultScenario(t, faultScenario{
+		faults: []string{"jobs", "expiry", "deploy", "kill", "wipe", "power-loss", "gateway-errors"},
+		requireEvidence: func(t *testing.T, history *checker.History) {
+			require.Positive(t, history.Header.JobVisitCount)
+			require.Positive(t, history.Header.ExpiredRowCount)
+		},
+	})
+}
+
 func TestFaultCatalogueRestore(t *testing.T) {
 	runFaultScenario(t, faultScenario{faults: []string{"restore"}})
 }

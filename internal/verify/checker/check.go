@@ -126,11 +126,14 @@ func Check(history *History) Report {
 		{CheckCalls, "orders", x.checkModuleCalls},
 		{CheckFeed, "records of the change feed", x.checkFeed},
 		{CheckReference, "reads of reference tables", x.checkReferenceTables},
+		{CheckJobs, "visits of jobs", x.checkJobs},
+		{CheckExpiry, "expired rows", x.checkExpiry},
 		{CheckRestore, "restores", x.checkRestores},
 		{CheckRecovery, "faults", x.checkCompletion},
 	} {
 		if check.name == CheckSends && !history.Header.HasSends || check.name == CheckRestore && !x.hasRestore() ||
 			check.name == CheckFeed && !history.Header.HasFeed ||
+			check.name == CheckJobs && !history.Header.HasJobs || check.name == CheckExpiry && !history.Header.HasExpiry ||
 			check.name == CheckCalls && !history.Header.HasModuleCalls ||
 			check.name == CheckReference && !history.Header.HasReferenceTables {
 			continue

@@ -11,7 +11,7 @@ import (
 func (x *index) checkPayouts(result *CheckResult) {
 	firstCalls, isDecided := map[*command]*gatewaystub.Call{}, map[*command]bool{}
 	for _, call := range x.Calls {
-		if call.Method != http.MethodPost {
+		if call.Method != http.MethodPost || isChargePayment(call.Body) || isPurchasePayment(call.Body) {
 			continue
 		}
 		result.SubjectCount++
@@ -41,5 +41,19 @@ func (x *index) checkPayouts(result *CheckResult) {
 				result.addViolation("command %s is committed, but its payout was neither applied nor declined", write.getID())
 			}
 		}
+	}
+}
+
+// checkSinglePayments requires that the gateway has applied each body that isSelected accepts at most once, under whatever key.
+func (x *index) checkSinglePayments(result *CheckResult, isSelected func(body []byte) bool) {
+	isPaid := map[string]bool{}
+	for _, call := range x.Calls {
+		if call.Method != http.MethodPost || call.Outcome != gatewaystub.OutcomeApplied || !isSelected(call.Body) {
+			continue
+		}
+		if isPaid[string(call.Body)] {
+			result.addViolation("the gateway has applied %s twice", call.Body)
+		}
+		isPaid[string(call.Body)] = true
 	}
 }

@@ -70,6 +70,12 @@ type Header struct {
 	// HasReferenceTables is set if the run used reference tables, and checked ReferenceAnswerCount answers.
 	HasReferenceTables   bool `json:"reference_tables,omitempty"`
 	ReferenceAnswerCount int  `json:"reference_answers,omitempty"`
+	// HasJobs is set if the run had jobs, which made JobVisitCount visits.
+	HasJobs       bool `json:"jobs,omitempty"`
+	JobVisitCount int  `json:"job_visits,omitempty"`
+	// HasExpiry is set if the run had expiring rows, of which ExpiredRowCount were deleted.
+	HasExpiry       bool `json:"expiry,omitempty"`
+	ExpiredRowCount int  `json:"expired_rows,omitempty"`
 	// IsComplete is set if the run recorded the cluster's final state.
 	IsComplete bool `json:"complete"`
 }

@@ -70,7 +70,7 @@ func GetFaultNames() (names []string) {
 	for _, kind := range faultKinds {
 		names = append(names, kind.name)
 	}
-	return append(names, faultReference, faultRestore, faultRestoreBacklog, faultRestoreLatest)
+	return append(names, faultReference, faultJobs, faultExpiry, faultRestore, faultRestoreBacklog, faultRestoreLatest)
 }
 
 // injection is one occurrence of a fault.

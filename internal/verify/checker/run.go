@@ -128,6 +128,10 @@ type runner struct {
 	transfers *transferRun
 	// reference is nil without the fault "reference".
 	reference *referenceRun
+	// jobs is nil without the fault "jobs".
+	jobs *jobRun
+	// expiry is nil without the fault "expiry".
+	expiry *expiryRun
 	// feedConsumers is indexed by partition, and nil unless the run checks the feed.
 	feedConsumers []*feedConsumer
 	calls         *callRun
@@ -242,7 +246,7 @@ func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err e
 		writeInterval: min(max(40*time.Second/time.Duration(r.Rate), 25*time.Millisecond), 200*time.Millisecond),
 	}
 	return errors.Join(r.workload.SetUp(ctx), r.registers.setUp(ctx), r.setUpTransfers(ctx),
-		r.setUpReferenceTables(ctx), r.setUpFeed(ctx), r.setUpOrders(ctx))
+		r.setUpJobs(ctx), r.setUpExpiry(ctx), r.setUpReferenceTables(ctx), r.setUpFeed(ctx), r.setUpOrders(ctx))
 }
 
 // getWorkloadParameters returns the standard workload with more cross-partition claims, retries and reads.
@@ -279,6 +283,8 @@ func (r *runner) runFaults(ctx context.Context, abortRun context.CancelCauseFunc
 	load.Go(func() { r.sendOrders(ctx, loadContext) })
 	load.Go(func() { r.followFeed(loadContext) })
 	load.Go(func() { r.sendReferenceLoad(ctx, loadContext) })
+	load.Go(func() { r.jobs.sendJobLoad(ctx, loadContext) })
+	load.Go(func() { r.expiry.sendPurchases(ctx, loadContext) })
 	load.Go(func() { r.sampleRoots(loadContext) })
 	load.Go(func() { r.watchDivergences(loadContext) })
 	deadline := time.Now().Add(r.Duration)
@@ -328,6 +334,8 @@ func (r *runner) recordFinalState(ctx context.Context) error {
 		{"Sending the workload's commands again", r.workload.ResendCommands},
 		{"Sending the registers' writes again", r.registers.resendWrites},
 		{"Reading the reference tables", r.verifyReferenceTables},
+		{"Comparing the jobs with their visits", r.jobs.verifyJobs},
+		{"Waiting for the expiry of the purchases", r.expiry.verifyExpiry},
 		{"Comparing accounts, statements and holds", r.verifyTransfers},
 		{"Comparing orders, wallets and books", r.verifyOrders},
 		{"Comparing the workload with the model", r.verifyWorkload},

@@ -89,6 +89,26 @@ func (r *runner) deployRevision(ctx context.Context, module *deployedModule) err
 	return nil
 }
 
+// deployFaultModule follows setUpTransfers. The fault "deploy" then changes the version of module too.
+func (r *runner) deployFaultModule(ctx context.Context, module *deployedModule) error {
+	if r.transfers != nil {
+		r.transfers.modules = append(r.transfers.modules, module)
+	}
+	return r.deployRevision(ctx, module)
+}
+
+// submitCommand reports a rejection, and each error that no fault explains, as a violation of check.
+func (r *runner) submitCommand(ctx context.Context, check string, command client.Command) error {
+	result, err := r.cluster.Client.Submit(ctx, command)
+	if err == nil {
+		_, err = result.GetJSON() // A rejection is an error.
+	}
+	if code := client.GetCode(err); err != nil && ctx.Err() == nil && code != client.CodeTooOld && !code.IsRetryable() {
+		r.addFinding(check, fmt.Sprintf("%s failed: %v", command.Name, err))
+	}
+	return err
+}
+
 // deployModules takes the modules in turn, and deploys a new revision or rolls back to another.
 func (i *injection) deployModules(ctx context.Context) error {
 	module := i.transfers.modules[i.transfers.deploymentCount%len(i.transfers.modules)]
@@ -187,6 +207,9 @@ func (r *runner) compareTransferState(ctx context.Context) error {
 	}
 	if r.reference != nil {
 		executedCount -= r.reference.load.CountSends()
+	}
+	if r.jobs != nil {
+		executedCount -= r.jobs.sendCount
 	}
 	r.recorder.history.Header.SentCommandCount = int(executedCount)
 	return r.transfers.load.Verify(func(request transferload.Request) ([]byte, error) {
