@@ -55,6 +55,9 @@ func bookLostTransfer(ctx *sdk.Context, lost sdk.LostPayment[transfer]) (sdk.Los
 
 func recordStatus(ctx *sdk.Context, update sdk.EffectUpdate[transfer]) error {
 	row, _ := histories.Get(ctx, update.EntityID)
+	if row.IsLost && update.PreviousStatus == "" { // The resend of a lost payment that has failed is a payment of its own.
+		row.Statuses = append(row.Statuses, "pending")
+	}
 	if last := row.Statuses[len(row.Statuses)-1]; last != string(update.PreviousStatus) && (last != "pending" || update.PreviousStatus != "") {
 		return sdk.Reject("wrong_previous_status", "PreviousStatus is not the last status that has committed")
 	}

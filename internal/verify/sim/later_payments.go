@@ -25,11 +25,14 @@ const (
 	achDirectory = "internal/testmodules/ach"
 	achModule    = "ach"
 
-	maxACHInterval   = 500 * time.Millisecond
-	maxStatusDelay   = 3 * time.Second
-	maxEventDelay    = 2 * time.Second
-	achTickPeriod    = 50 * time.Millisecond
-	shortLookupAfter = 5 * time.Second
+	maxACHInterval         = 500 * time.Millisecond
+	maxStatusDelay         = 3 * time.Second
+	maxEventDelay          = 2 * time.Second
+	achTickPeriod          = 50 * time.Millisecond
+	shortLookupAfter       = 5 * time.Second
+	maxACHRollbackInterval = 8 * time.Second
+	// maxLateStatusDelay lets a lost payment change before, during or after the hold that finds it.
+	maxLateStatusDelay = 40 * time.Second
 	// A lost transfer is resubmitted after about resubmissionInterval others, so before, during or after its hold.
 	resubmissionInterval = 40
 	// shortReturnPeriod exceeds maxStatusDelay by more than any error of a trusted clock.
@@ -70,6 +73,8 @@ type achTransfer struct {
 	key, keySpace string
 	// staysPaid is true if the bank has accepted it, and will neither decline nor return it.
 	staysPaid bool
+	// isResent is true if the operator has resent it after its decline.
+	isResent bool
 	// receiptTime is 0 unless its command has had a receipt.
 	receiptTime time.Duration
 	// isOverruled is true if the operator has ended its look-ups, so that only an event reports its return.
@@ -80,6 +85,8 @@ type achTransfer struct {
 
 type achWorkload struct {
 	*simulation
+	// codeHashes begins with a version without the lost-payment handler, which only a combined seed has.
+	codeHashes    [][]byte
 	transfers     []*achTransfer
 	transferByKey map[string]*achTransfer
 	// readCallCount lines of the bank's log have been read, and changeCount of its changes are still to come.
@@ -92,16 +99,21 @@ func (a *achWorkload) hasLostPaymentHandler() bool { return isCombinedSeed(a.see
 
 // deployTransfers precedes every backup.
 func (a *achWorkload) deployTransfers() {
-	example := a.module.examples[achModule]
-	manifest, deployed := example.schema.Manifest.CloneVT(), &compiledModule{artifact: example.artifact.CloneVT(), program: example.program}
-	if a.hasShortPeriods() {
-		manifest.Effects[0].LookupAfterNanos, manifest.Effects[0].ReturnPeriodNanos = int64(shortLookupAfter), int64(shortReturnPeriod)
+	deployVersion := func(hasHandler bool) {
+		deployed := changeManifest(a.module.examples[achModule], func(manifest *wire.Manifest) {
+			if a.hasShortPeriods() {
+				manifest.Effects[0].LookupAfterNanos, manifest.Effects[0].ReturnPeriodNanos = int64(shortLookupAfter), int64(shortReturnPeriod)
+			}
+			if !hasHandler {
+				manifest.Effects[0].LostPaymentHandler, manifest.Handlers = "", manifest.Handlers[:len(manifest.Handlers)-1]
+			}
+		})
+		a.codeHashes = append(a.codeHashes, a.waitForSuccess(a.createDeploymentOf(deployed)).CodeHash)
 	}
-	if !a.hasLostPaymentHandler() {
-		manifest.Effects[0].LostPaymentHandler, manifest.Handlers = "", manifest.Handlers[:len(manifest.Handlers)-1]
+	if deployVersion(false); a.hasLostPaymentHandler() {
+		deployVersion(true)
+		deployVersion(true)
 	}
-	deployed.artifact.Manifest = wire.Marshal(manifest)
-	a.waitForSuccess(a.createDeploymentOf(deployed))
 	a.gateway.Bank.IsACHPayout = func(body []byte) bool { return parseTransferID(body) != "" }
 	a.transferByKey = map[string]*achTransfer{}
 }
@@ -109,6 +121,11 @@ func (a *achWorkload) deployTransfers() {
 func (a *achWorkload) startTransfers() {
 	a.scheduleTransfer()
 	a.runBankTick()
+	if a.hasLostPaymentHandler() {
+		a.reference.scheduleRepeatedly(maxACHRollbackInterval, func() {
+			a.jobs.sendToAnyNode(a.jobs.createRollback(a.codeHashes[drawElement(a.random, 0, 1, 1, 1, 2, 2, 2)]))
+		})
+	}
 }
 
 func (a *achWorkload) createTransferCommand(handler string, transfer *achTransfer) *wire.Command {
@@ -150,6 +167,17 @@ func (a *achWorkload) resubmitTransfer() {
 	}
 }
 
+// repeatLostTransfers emits most keys again that the module has got as lost payments, whatever their status.
+func (a *achWorkload) repeatLostTransfers() {
+	for _, transfer := range a.transfers {
+		if a.hasLostPaymentHandler() && a.findLostPayment(transfer) != nil && a.drawChance(0.7) {
+			command := a.createTransferCommand("send_transfer", transfer)
+			command.Id = a.generateID(0)
+			a.waitForSuccess(wrapCommand(command))
+		}
+	}
+}
+
 // runBankTick reads the sends that the bank has executed, and plans their later changes.
 func (a *achWorkload) runBankTick() {
 	a.Schedule(achTickPeriod, a.runBankTick)
@@ -184,7 +212,11 @@ func (a *achWorkload) scheduleChanges(call *gatewaystub.Call, transfer *achTrans
 	if a.drawChance(0.3) { // The bank's look-ups lag behind this event.
 		a.scheduleEvent(call.Key, transfer, statuses[0])
 	}
-	a.Schedule(a.drawDuration(maxStatusDelay), func() {
+	maxDelay := maxStatusDelay
+	if a.hasLostPaymentHandler() && !a.hasShortPeriods() && a.drawChance(0.6) {
+		maxDelay = maxLateStatusDelay
+	}
+	a.Schedule(a.drawDuration(maxDelay), func() {
 		a.changeCount--
 		err := a.gateway.Bank.ChangeStatus(call.KeySpace, call.Key, statuses[0], time.Unix(0, a.GetUnixNanos()))
 		a.require(err == nil, "change the status of transfer %s: %v", transfer.id, err)
@@ -256,6 +288,12 @@ func (a *achWorkload) selectResolution(intent *wire.Intent) (_ wire.EffectAction
 	return wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, true
 }
 
+func (a *achWorkload) recordResend(key string) {
+	if transfer := a.transferByKey[key]; transfer != nil {
+		transfer.isResent = true
+	}
+}
+
 // achHistory is the module's row of a transfer.
 type achHistory struct {
 	Statuses  []string
@@ -306,8 +344,12 @@ func (a *achWorkload) mayLackRow(transfer *achTransfer) bool {
 	return (transfer.receiptTime == 0 || a.nemesis.mayBeDiscarded(transfer.receiptTime, clientTimeout)) && (transfer.status == "" || a.mayHaveLostOutputs())
 }
 
-func (a *achWorkload) isReportedAsLost(transfer *achTransfer) bool {
-	return slices.ContainsFunc(a.verifier.listLostPayments(), func(lost *wire.LostPayment) bool { return lost.Key == transfer.key })
+func (a *achWorkload) findLostPayment(transfer *achTransfer) *wire.LostPayment {
+	payments := a.verifier.listLostPayments()
+	if index := slices.IndexFunc(payments, func(lost *wire.LostPayment) bool { return lost.Key == transfer.key }); index >= 0 {
+		return payments[index]
+	}
+	return nil
 }
 
 // verifyTransfers requires that every transfer that the history must have kept comes to the bank's status, by valid steps.
@@ -326,13 +368,16 @@ func (a *achWorkload) verifyTransfers() {
 			return isAwaitingReview
 		})
 		history := strings.Join(row.Statuses, " ")
+		if transfer.isResent && row.IsLost {
+			history = strings.Replace(history, "pending accepted declined pending", "pending", 1)
+		}
 		if transfer.isOverruled {
 			history = strings.Replace(history, "final returned", "returned", 1)
 		}
 		a.require(history == "" && a.mayLackRow(transfer) || validHistory.MatchString(history) || history == "pending accepted" && isAwaitingReview,
 			"P3: transfer %s has had the statuses %q", transfer.id, history)
-		a.require(history != "" || !transfer.staysPaid || !a.hasLostPaymentHandler() && a.isReportedAsLost(transfer),
-			"P3: transfer %s was paid and lost, but neither its module nor an operator is told", transfer.id)
+		a.require(history != "" || !transfer.staysPaid || a.findLostPayment(transfer).GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_OVERRIDDEN,
+			"P3: transfer %s was paid and lost, but neither its module nor an operator has booked it", transfer.id)
 		if row.IsLost {
 			if a.counts[counterLostTransferTracked]++; row.IsEmitted {
 				a.counts[counterLostTransferRepeated]++

@@ -41,6 +41,7 @@ func (v *verifier) verifyPromises() {
 	}
 	if !isHalted {
 		v.requireService()
+		v.ach.repeatLostTransfers()
 		v.jobs.finishJobs()
 		v.purchases.finishTimers()
 		if v.hasProcedures {
