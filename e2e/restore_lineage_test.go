@@ -381,6 +381,19 @@ func TestDeleteRequiresThatAnEarlierBackupRollsForward(t *testing.T) {
 	require.Contains(t, l.runBackupCommand(1, "delete", secondName).stderr, backup.ErrArchive.Error())
 }
 
+func TestDeleteKeepsABackupThatIsAheadOfTheArchive(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.registerAndArchive(l.old.Client, 0)
+	l.createBackup(l.old.GetClusterFilePath())
+	require.NoError(t, os.Remove(l.mountPath))
+	l.registerProvider(l.old.Client, 0)
+	name := l.createBackup(l.old.GetClusterFilePath())
+	require.Contains(t, l.runBackupCommand(1, "delete", name).stderr, "the archive ends at leaf")
+	require.NoError(t, os.Symlink(l.location.URL, l.mountPath))
+	l.registerAndArchive(l.old.Client, 0)
+	l.runBackupCommand(0, "delete", name)
+}
+
 func TestSecondRestoreKeepsTheCutOfAnUnarchivedFirst(t *testing.T) {
 	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
 	firstBackup := l.createBackup(l.old.GetClusterFilePath())

@@ -48,20 +48,30 @@ func checkPartitionHistory(ctx context.Context, archive Archive, id group.ID, re
 	} else if err != nil {
 		return fmt.Errorf("read the archive: %w", err)
 	}
+	isInHistory := func(manifest *Manifest) bool {
+		end := manifest.GetGroup(id).End
+		epochID := recovery.GetEpochID(end.Term)
+		return lineage.ContainsEpoch(ledger.KeptEpoch{Epoch: epochID, LastLogIndex: end.Index}) && p.wasKept(epochID, end.Index)
+	}
 	end := replacement.GetGroup(id).End
-	epochID := recovery.GetEpochID(end.Term)
-	if !lineage.ContainsEpoch(ledger.KeptEpoch{Epoch: epochID, LastLogIndex: end.Index}) || !p.wasKept(epochID, end.Index) {
-		return fmt.Errorf("%w: it ends at log index %d of epoch %d", ErrNotInHistory, end.Index, epochID)
+	if !isInHistory(replacement) {
+		return fmt.Errorf("%w: it ends at log index %d of epoch %d", ErrNotInHistory, end.Index, recovery.GetEpochID(end.Term))
 	}
 	if replaced == nil || replaced.GetGroup(id).GetEnd().GetIndex() <= end.Index {
 		return nil
 	}
+	replacedEnd, treeSize := replaced.GetGroup(id).End, end.TreeSize
 	for entry, err := range archive.ReadEntries(ctx, id, lineage.GetEpochID(), ledger.Position{Index: end.Index, TreeSize: end.TreeSize}) {
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrArchive, err)
-		} else if entry.Index >= replaced.GetGroup(id).End.Index {
-			break
+		} else if treeSize = entry.TreeSize; entry.Index >= replacedEnd.Index {
+			return nil
 		}
+	}
+	// Leaves are compared, because an idle partition never archives its last entries without output.
+	if treeSize < replacedEnd.TreeSize && isInHistory(replaced) {
+		return fmt.Errorf("the archive ends at leaf count %d, and backup %s at %d; repeat this once the archive has those leaves",
+			treeSize, replaced.Name, replacedEnd.TreeSize)
 	}
 	return nil
 }
