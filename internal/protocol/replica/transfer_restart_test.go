@@ -123,3 +123,27 @@ func TestTransferBeginsAgainIfItsRestIsNotConfirmed(t *testing.T) {
 		})
 	}
 }
+
+// A group whose quorum needs the receiver is down until a transfer has been confirmed.
+func TestResumedTransferWithoutAWitnessIsAbandonedBeforeItsEnd(t *testing.T) {
+	c := startSlowTransferAmong(t, 3)
+	c.RunFor(4 * time.Second)
+	dropChunk, resumedProbeCount := c.dropMessage, 0
+	c.chunkInterval = 4 * time.Second
+	c.dropMessage = func(from, to group.NodeID, envelope *replicapb.Envelope) bool {
+		if envelope.SnapshotChunk.GetResumePoint() != nil {
+			resumedProbeCount++
+		}
+		return envelope.DigestReport != nil || dropChunk(from, to, envelope)
+	}
+	c.RunFor(8 * time.Second)
+	restartMachines(c.receiver)
+	c.RunFor(8 * time.Second)
+	require.Positive(t, resumedProbeCount)
+	require.Len(t, c.transfers, 1, "the witness may only be restarting")
+	c.RunFor(8 * time.Second)
+	require.Greater(t, len(c.transfers), 1)
+
+	c.dropMessage = nil
+	c.waitUntilHealthy()
+}

@@ -298,7 +298,8 @@ func (s *Sender) tickUpload(peer *peer) {
 		s.abandonUpload(peer)
 		return
 	case outcome == outcomeBlocked && u.resumePoint != nil:
-		if u.hasReadAll { // The remedies need a comparison at the present position.
+		// The remedies need a comparison at the present position. The group may be down until then, so only a witness's restart is awaited.
+		if u.hasReadAll || u.comparison.ageTicks > comparisonTimeoutTicks {
 			s.abandonUpload(peer)
 			return
 		}
