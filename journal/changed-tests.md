@@ -1108,4 +1108,5 @@ No second model has read these changes.
 | `TestRestoreRefusesABackupOfDisksOlderThanTheArchive` starts the old disks with the fourth release | This build neither serves nor completes a backup after a cold start without its archive, so only an earlier one writes such a backup. The assertions are the same. |
 | Tests of `backup prune`, `backup delete`, and of `archive rekey` beside backups pass the archive or `--backup-keys` | The commands require them now. The simulator and the node's tests accept every history. |
 
-`startSlowTransfer` counts only the transfers that begin at the first row, since a [resumed one](resumed-transfers.md) has a new ID. No second model has read that change.
+`startSlowTransfer` counts only the transfers that begin at the first row, since a [resumed one](resumed-transfers.md) has a new ID. A second model found that **less strict**: the four tests of leader changes and outages would have passed with a resumed transfer. They now require that there is none.
+`TestTransferContinuesAfterARestart` is an ordinary test with the same faults, and no longer runs under the race detector.

@@ -250,4 +250,5 @@ func TestTransferOutlastsAnOutageAsLongAsItself(t *testing.T) {
 	clear(c.blockedLinks)
 	c.waitUntilHealthy()
 	require.Len(t, c.transfers, 1)
+	require.False(t, c.hasResumed)
 }

@@ -26,6 +26,8 @@ type slowTransfer struct {
 	chunkInterval time.Duration
 	// transfers has the term and ID of each transfer that has begun at the first row.
 	transfers map[[2]uint64]bool
+	// hasResumed is true once a transfer has begun after the first row.
+	hasResumed bool
 }
 
 // startSlowTransfer begins a transfer of about 30 s, in which the replicas write several times their logs' limit.
@@ -44,6 +46,7 @@ func startSlowTransferAmong(t *testing.T, machineCount int) *slowTransfer {
 		id := [2]uint64{chunk.GetTerm(), chunk.GetTransferId()}
 		if chunk.GetSequence() == 0 {
 			isResumed[id] = chunk.GetResumePoint() != nil
+			c.hasResumed = c.hasResumed || isResumed[id]
 			return false
 		}
 		if !isResumed[id] {
@@ -70,6 +73,7 @@ func TestTransferFinishesWhileLeadersChange(t *testing.T) {
 			}
 			c.waitUntilHealthy()
 			require.Len(t, c.transfers, 1)
+			require.False(t, c.hasResumed)
 		})
 	}
 }
@@ -81,6 +85,7 @@ func TestNewLeaderHasTheLogAfterAFormerLeadersSnapshot(t *testing.T) {
 	c.getLeader().replica.SetLeaderEligible(false)
 	c.waitUntilHealthy()
 	require.Len(t, c.transfers, 1)
+	require.False(t, c.hasResumed)
 
 	caughtUpIndex := c.history.lastIndex
 	c.RunFor(20 * time.Second)
@@ -128,4 +133,5 @@ func TestFollowerBoundsItsOwnRetainedLog(t *testing.T) {
 		return c.receiver.getStatus().CaughtUp
 	})
 	require.Len(t, c.transfers, 1)
+	require.False(t, c.hasResumed)
 }
