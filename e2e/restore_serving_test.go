@@ -39,23 +39,42 @@ func TestRestoreCountsExactlyIfItHasServed(t *testing.T) {
 	})
 	t.Run("forced recovery", func(t *testing.T) {
 		l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
-		nodes, _ := l.restoreStaleBackup(3)
+		nodes, archived := l.restoreStaleBackup(3)
 		require.NoError(t, errors.Join(nodes[0].Start(), nodes[1].Start()))
 		for _, node := range nodes[:2] {
 			waitForLogLine(t, node.Process, servingLogText)
 		}
-		restoreLedger := hidePath(t, l.location.URL+"/ledger/00000")
-		require.NoError(t, os.WriteFile(l.location.URL+"/ledger/00000", nil, 0o600))
+		// The cold start waits for the ledger, so it writes no segment before its epoch is known.
+		ledgerPath, hiddenPath := l.location.URL+"/ledger/00000", filepath.Join(t.TempDir(), "hidden")
+		require.NoError(t, errors.Join(os.Rename(ledgerPath, hiddenPath), os.WriteFile(ledgerPath, nil, 0o600)))
+		var epochID uint64
 		waitUntil(t, func() error {
 			for _, name := range []string{"control", "0"} {
 				_ = newCommand(t, "cluster", "recover", name, "--node", "n1", "--accept-data-loss", "--cluster", nodes[0].clusterFilePath).Run()
 			}
-			_, err := nodes[0].client.Submit(t.Context(), l.buildRegistration(nodes[0].client, 0))
+			status, err := nodes[0].client.GetStatus(t.Context())
+			if err != nil {
+				return err
+			} else if epochID = status.Partitions[0].Epoch; epochID <= archived.Epoch {
+				return fmt.Errorf("the status is %+v, expected an epoch after %d", status.Partitions[0], archived.Epoch)
+			}
+			return nil
+		})
+		waitForLogLine(t, nodes[0].Process, "cannot compare the log with the archive")
+		// A file in place of the epoch's directory fails each write of a segment, and no comparison.
+		epochName := fmt.Sprintf("%016x", epochID)
+		require.NoError(t, errors.Join(os.WriteFile(filepath.Join(hiddenPath, epochName), nil, 0o600), os.Remove(ledgerPath), os.Rename(hiddenPath, ledgerPath)))
+		waitUntil(t, func() error {
+			result, err := nodes[0].client.Submit(t.Context(), l.buildRegistration(nodes[0].client, 0))
+			if err == nil {
+				require.Equal(t, epochID, result.Receipt.Epoch)
+			}
 			return err
 		})
 		nodes[0].Kill()
 		nodes[1].Kill()
-		restoreLedger()
+		require.NoError(t, os.Remove(filepath.Join(ledgerPath, epochName)))
+		require.NoFileExists(t, filepath.Join(ledgerPath, "epochs", epochName))
 		require.Contains(t, l.runRestore(1, filepath.Join(t.TempDir(), "second"), "--dry-run").stderr, "an earlier backup")
 	})
 }
