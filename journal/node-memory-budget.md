@@ -69,6 +69,9 @@ retries of 1 MB results, intents for a gateway that is down, and deletions. The 
 So these loads did not repeat the 2.2 GiB on 64 partitions, even before the changes. On 1,024 partitions, the peaks with three deployments came during those, and not in the bursts.
 One change stops the huge pages from being faulted in again near the budget. I inferred that cause from spikes of 200 MiB that no heap profile showed, and did not repeat the three deployments with it.
 
+**The restored node that was not ready** was [comparing its pairs of partitions](cold-start-comparison.md). With 1,024 empty ones and four cores of a shared machine, one was ready after 243 s and 695 CPU-s, and peaked at 2,034 MiB.
+On two busy cores, neither this build nor `3cee434d` was ready after 120 s. With a deployment, one on two busy cores was not ready after 180 s, and had reached about 2,280 MiB, which is above the budget.
+
 ## Still open
 
 - A leader keeps about 350 bytes for each other partition, which is 350 MB if one node leads 1,024.
