@@ -12,22 +12,25 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
+// runLostPaymentScript runs script in the lost-payment handler, on the entity a/1.
+func (c *testCluster) runLostPaymentScript(script string) {
+	require.Equal(c.t, wire.Code_CODE_OK, c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Deliver{Deliver: &wire.LostPaymentDelivery{
+		Key: "K", Module: "script", Effect: "payout", Request: c.newCommand(script, "a/1").Payload,
+	}}}))
+}
+
 func TestRequiredRoleAppliesToTheSendsOfALostPaymentHandler(t *testing.T) {
 	for _, protocolVersion := range []uint32{version.Fourth, version.Fifth} {
 		c := newTestClusterAtVersion(t, protocolVersion, 0)
 		deployVersion := func(name string, requiredRoles ...string) {
 			c.deployArtifact(c.buildArtifact(name, func(manifest *wire.Manifest) {
 				coretest.AddTargets(manifest, "script")
-				handler := manifest.Handlers[2].CloneVT()
-				handler.Name, handler.HiddenFromClients = "book", true
-				manifest.Handlers[1], manifest.Effects[0].LostPaymentHandler = handler, handler.Name
+				addLostPaymentHandler(manifest)
 				manifest.Handlers[2].RequiredRoles = requiredRoles
 			}))
 		}
 		deliverPayment := func() string {
-			require.Equal(t, wire.Code_CODE_OK, c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Deliver{Deliver: &wire.LostPaymentDelivery{
-				Key: "K", Module: "script", Effect: "payout", Request: c.newCommand("add:a/1:booked send:a/2:script:add.a/2.sent", "a/1").Payload,
-			}}}))
+			c.runLostPaymentScript("add:a/1:booked send:a/2:script:add.a/2.sent")
 			c.runSendsFor(time.Second)
 			return c.runAs(operator, "get:a/1:booked get:a/2:sent", "a/1", "a/2")
 		}
@@ -62,6 +65,27 @@ func TestTimerWithoutACallerIsRetriedIfItsCalleeRequiresARole(t *testing.T) {
 	require.Len(t, c.listFailedSends(), 1)
 
 	c.deployRequirements("inner", "i3", nil)
+	c.runSendsFor(time.Minute)
+	require.Equal(t, "1", c.runAs(operator, "get:a/1:a", "a/1"))
+	c.requireReplayMatches()
+}
+
+// The handler has committed and the hold can end, so nothing would repeat a send that a returned rejection has ended.
+func TestSendOfALostPaymentIsRetriedIfItsCalleeRequiresARole(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.deployRequirements("inner", "i1", requireApprover)
+	c.deployArtifact(c.buildArtifact("s1", func(manifest *wire.Manifest) {
+		coretest.AddTargets(manifest, "script")
+		coretest.AddImports(manifest, "inner")
+		addLostPaymentHandler(manifest)
+	}))
+	c.advanceManualHold(coretest.Gateway, wire.ManualHoldStage_MANUAL_HOLD_STAGE_RELEASING)
+	call := strings.TrimSpace(formatCall("inner/run1", "add:a/1:a"))
+	c.runLostPaymentScript("send:a/1:script:" + strings.ReplaceAll(call, ":", "."))
+	c.runSendsFor(time.Second)
+	require.Len(t, c.listFailedSends(), 1)
+
+	c.deployRequirements("inner", "i2", nil)
 	c.runSendsFor(time.Minute)
 	require.Equal(t, "1", c.runAs(operator, "get:a/1:a", "a/1"))
 	c.requireReplayMatches()

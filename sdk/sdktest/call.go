@@ -31,6 +31,7 @@ func (t *transaction) Call(importName, request string) ([]byte, *guest.Rejection
 		"the handler calls more than %d modules", limits.MaxCalleeModuleCount)
 
 	if err := authorizeInherited(handler, t.caller, []byte(request)); err != nil {
+		t.enforceRule(t.caller != lostPaymentCaller, "call of %s without a caller: %v", importName, err)
 		return nil, &guest.Rejection{Code: codeForbidden, Message: err.Error()}
 	}
 	writes, intents, sends, sendCount := maps.Clone(t.writes), t.intents, slices.Clone(t.sends), t.sendCount

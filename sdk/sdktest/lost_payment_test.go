@@ -28,3 +28,26 @@ func TestLostPaymentHandlerCannotSendToAHandlerThatRequiresARole(t *testing.T) {
 	err := ReportLostPayment(h, "refund", sdk.LostPayment[creditRequest]{Key: "K", Payload: creditRequest{"w1"}})
 	require.ErrorContains(t, err, "requires the role wallets:finance")
 }
+
+func TestSendOfALostPaymentStaysPendingIfItsCalleeRequiresARole(t *testing.T) {
+	account, book := sdk.NewEntityType("account"), sdk.NewEntityType("book")
+	refunds, post := sdk.NewEffect[creditRequest](account, "refund", "bank"), sdk.NewImport[creditRequest, sdk.Empty]("books", "post")
+	h := New(t, &sdk.Module{
+		Name: "wallets", EntityTypes: []*sdk.EntityType{account}, Targets: []sdk.AnyTarget{creditTarget}, Imports: []sdk.AnyImport{post},
+		Handlers: []sdk.Handler{
+			sdk.Command("credit", post.Call, account.Declare("{id}")),
+			refunds.LostPaymentHandler("book_refund", func(ctx *sdk.Context, lost sdk.LostPayment[creditRequest]) (sdk.LostPaymentResult, error) {
+				creditTarget.Send(ctx, lost.Payload)
+				return sdk.LostPaymentResult{}, nil
+			}, account.Declare("{payload.id}")),
+		},
+	})
+	Link(h, New(t, &sdk.Module{Name: "books", EntityTypes: []*sdk.EntityType{book}, Handlers: []sdk.Handler{
+		sdk.Command("post", func(*sdk.Context, creditRequest) (sdk.Empty, error) {
+			return sdk.Empty{}, nil
+		}, book.Declare("{id}")).Export().RequireRole("books:writer"),
+	}}))
+	require.NoError(t, ReportLostPayment(h, "refund", sdk.LostPayment[creditRequest]{Key: "K", Payload: creditRequest{"w1"}}))
+	require.ErrorContains(t, h.DeliverSends()[0].Err, "requires the role books:writer")
+	require.Len(t, h.GetPendingSends(), 1)
+}

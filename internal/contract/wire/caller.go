@@ -42,6 +42,9 @@ func cutField(encoded []byte) (field, remaining []byte) {
 	return encoded[1:end], encoded[end:]
 }
 
+// IsClient is false for an empty Caller and for LostPaymentCaller.
+func (c Caller) IsClient() bool { return len(c) > 0 && !bytes.Equal(c, LostPaymentCaller) }
+
 // GetSubject returns a slice of c.
 func (c Caller) GetSubject() []byte {
 	subject, _ := cutField(c)

@@ -104,7 +104,7 @@ func (w *Workspace) Call(importName, request []byte, fuelLimit uint64) (executio
 		w.calls.calleeCodeHashes = append(w.calls.calleeCodeHashes, version.CodeHash[:]...)
 	}
 	if err := callee.Handler.AuthorizeInherited(w.call.Caller, request, w.runner.metadata.Version); err != nil {
-		if len(w.call.Caller) == 0 { // An earlier protocol has accepted this work. A returned rejection would end it for good.
+		if !w.call.Caller.IsClient() { // A returned rejection would end this work for good, and no client can submit it again.
 			return execution.Outcome{}, NewRuleError("call of %s without a caller: %v", importName, err)
 		}
 		return execution.Outcome{Rejection: &wire.Rejection{Code: execution.RejectionForbidden, Message: err.Error()}}, nil // The calling handler continues.
