@@ -1060,7 +1060,7 @@ A model that wrote none of these changes read them.
 | The expected failures of work without a caller and of a loop over a large input are ordinary tests | Both are fixed. | As strict. The first [covered no call](bugs/finalization_ends_old_timer.md). |
 | The expected failures of a dependent and of package state have narrower cases | Their earlier cases are ordinary tests. | As strict. |
 | `CountMarkedCards` and the rewriter's tests read only the card table | The line table follows it. | As strict. |
-| `TestOutputIsStable` in `sandbox/rewrite` has a new hash, without a new sandbox version | Loads mark the line table, which changes no fuel and no guest memory. | Right. The reader [changed the mark](bugs/sequential_scan_counts_as_misses.md), and so the hash, again. No second model has read that. |
+| `TestOutputIsStable` in `sandbox/rewrite` has a new hash, without a new sandbox version | Loads mark the line table, which changes no fuel and no guest memory. | Right. The reader [changed the mark](bugs/sequential_scan_counts_as_misses.md), and so the hash, again. Another model has read that: only the byte in the line table differs, and it follows from the fuel, so it is as strict. |
 
 ## A cold start that waits for the archive
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // addDuePayments returns a led partition with paymentCount accepted payments that are due.
@@ -182,4 +184,29 @@ func TestOverdueLookupFailsAloneOnlyWhileAnotherKeyIsAnswered(t *testing.T) {
 		require.Equal(t, test.failsAlone, p.reports[0].FailsAlone, name)
 		require.Len(t, test.statuses, callIndex+1, name)
 	}
+}
+
+// The gateway finds no record for an unknown key, and cannot read the record of any known one.
+func TestKnownBugPartialOutageCausesReviews(t *testing.T) {
+	c := newTestCluster(t, 1, 1, nil)
+	c.interceptCall = func(call executor.Call) *executor.Reply {
+		if strings.HasPrefix(call.Key, "overdue") {
+			return &executor.Reply{Status: http.StatusInternalServerError}
+		}
+		return nil
+	}
+	p := c.addDuePayments(40)
+	for index := range p.duePayments {
+		p.duePayments[index] = fmt.Sprint("overdue", index)
+	}
+	c.RunFor(time.Minute)
+	require.Len(t, p.reports, 40)
+	knownbug.ExpectFailure(t, "partial_outage_causes_reviews", func() error {
+		for _, report := range p.reports {
+			if report.FailsAlone {
+				return fmt.Errorf("key %s fails alone, although the look-ups of all payments fail", report.Key)
+			}
+		}
+		return nil
+	})
 }
