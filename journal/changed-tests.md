@@ -1072,7 +1072,7 @@ A model that wrote none of these changes read them.
 | `TestVersionFromAnEarlierControlLeaderRunsOnlyUnderItsProtocol` requires that no request runs, instead of a refused activation | A leader [cannot refuse that](bugs/old_nodes_accept_later_feature.md). | As strict: the harm was the run, and it also requires service after the finalization. |
 | `TestKeptTokensOmitOneRevokedInAnArchiveOutage` is replaced by `TestWithdrawalOfATokenSucceedsOnlyOnceARestoreWouldKeepIt` | No restore can know a revocation that never left the lost cluster. The test requires that it does not succeed. | As strict for a revocation that succeeds, and it adds rotations and `--new-archive`. |
 | The checker's `restartOriginal` requires a leader that does not serve in every partition, instead of service | An original that has a cold start without the archive no longer serves. It still begins later epochs, and must still stop once the archive returns. | As strict for the epochs, since a leader after a reboot has begun one. But every cold start has a leader that does not serve at first, so it did not check the wait. It now requires 5 s without service. |
-| `TestRestoreCountsExactlyIfItHasServed/forced_recovery` makes only the new epoch's directory unwritable, instead of the partition's ledger unreadable | A forced recovery serves only after its comparison. The restore still issues a receipt with no segment or lineage in the archive, which the test now asserts. | Not yet read. |
+| `TestRestoreCountsExactlyIfItHasServed/forced_recovery` makes only the new epoch's directory unwritable, instead of the partition's ledger unreadable | A forced recovery serves only after its comparison. The restore still issues a receipt with no segment or lineage in the archive, which the test now asserts. | As strict: the same final assertion after a receipt that the archive lacks, and it now checks that premise. |
 | `TestCutOffNodeStopsAcceptingARevokedToken` also removes the archive | The isolated node now [reads the revocation there](bugs/revoked_token_after_split.md), and answered 401 instead of 503. Without the archive, only the lease can stop it, as before. | As strict. |
 
 ## Memory, admission and narrow links
