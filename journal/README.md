@@ -205,6 +205,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 ## Verification
 
 - [simulator](simulator.md): The cluster simulator
+- [combined-seeds](combined-seeds.md): Combining features in the simulator and the checker
 - [model-checking](model-checking.md): Models of replica recovery and cross-partition commit
 - [restorable-cut-invariant](restorable-cut-invariant.md): Checking that no output lies beyond the restorable cut
 - [promise-check](promise-check.md): Checking the guarantees on real processes (partly reverted)

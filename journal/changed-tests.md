@@ -1040,7 +1040,7 @@ A model that wrote none of these changes read them.
 | `flow`'s model calls `CountQueuedEntries` and `RecordProposal` | As strict. Without a round trip the count is its argument, and no delay is added, so the earlier tests run as before. | |
 | `TestUncommittedEntryStaysChargedUntilItEnds`, unchanged | **It failed under the race detector on a busy machine,** where the timer of `releaseTimeout` fired during the test. | It runs in virtual time, with the same assertions. |
 
-The simulator still defers no entry. With an overlay that reported a quarter of its checks as full, seeds 1 to 40 passed.
+The simulator then deferred no entry. With an overlay that reported a quarter of its checks as full, seeds 1 to 40 passed.
 
 ## Two simulations outside the race detector
 
@@ -1111,3 +1111,16 @@ No second model has read these changes.
 
 `startSlowTransfer` counts only the transfers that begin at the first row, since a [resumed one](resumed-transfers.md) has a new ID. A second model found that **less strict**: the four tests of leader changes and outages would have passed with a resumed transfer. They now require that there is none.
 `TestTransferContinuesAfterARestart` is an ordinary test with the same faults, and no longer runs under the race detector.
+
+## Combined seeds
+
+No second model has read these changes. The first three apply only to the [new seeds](combined-seeds.md), and each followed a failure.
+
+| Change | Reason |
+|---|---|
+| In a seed with an upgrade during a fault, a scan may end with `invalid_cursor` if its cursor has the index key in plain text | Only protocol 4 issues such a cursor, and the manual says that `finalize-upgrade` invalidates it. An encrypted cursor must still be accepted. |
+| A combined seed pays one more claim before it requires that an effect key expires | A rollback had discarded the upgrade, so every key was from protocol 4, and those stay. The requirement is unchanged. |
+| A lost transfer that was declined may begin a second sequence of statuses, if the operator has resent it | The bank then has a second payment, and `TestResendAfterTheReturnOfALostPaymentIsTracked` requires that. Without a resend, a second sequence fails. |
+| A transfer that stays paid must have its row, or an operator's acknowledgement as a lost payment | Stricter, also in seeds 8000000 to 8999999. A loss of history had excused the missing row. |
+| The fixed seeds require `outcome.lost_job_payment` again | Stricter. 78bc1642 had dropped it without a record. |
+| The checker's `payouts` omits the payments of the modules `billing` and `purchases` | They are new, and `jobs` and `expiry` check them. |
