@@ -245,7 +245,7 @@ func requireAllLocations(ctx context.Context, store *quorumstore.Store) error {
 	if err := store.RequireAllMembers(ctx); err != nil {
 		return err
 	}
-	return store.RequireNoGrowth()
+	return store.RequireNoJoin(ctx)
 }
 
 func rekeyBackupsBesideArchive(ctx context.Context, location quorumstore.Location) error {

@@ -8,6 +8,6 @@
 
 **Fix.** The record that precedes the copy refuses it, at its start and again before it retires a key.
 
-**Cost.** After an abandoned growth, `locations/` must be deleted before a rekey. The replacement of a location that still answers leaves no such record until its proposal; a rekey with the old config can then still leave old copies there, which the scrub or `archive repair` replaces.
+**Cost.** After an abandoned growth, `locations/` must be deleted before a rekey. A replacement has [its own record](rekey_during_replacement.md).
 
 **Test.** `TestRekeyRefusesOneLocationOfAGrowingArchive` (e2e).

@@ -43,6 +43,11 @@ func (v *view) getVotePrefix() string {
 	return fmt.Sprintf("%svotes/%s-%08d/", maintenancePrefix, v.archiveID, v.getCommittedSet().generation)
 }
 
+// getJoinRecordName names the object that shows a tool with the old config that step 3 has begun. The commit outdates it.
+func (v *view) getJoinRecordName() string {
+	return fmt.Sprintf("%sjoins/%s-%08d", maintenancePrefix, v.archiveID, v.getCommittedSet().generation)
+}
+
 func (m *Maintainer) voteForLocation(ctx context.Context, s *session, index int) error {
 	listContext, cancel := context.WithTimeout(ctx, lagBudget)
 	defer cancel()
@@ -80,6 +85,11 @@ func (m *Maintainer) changeMembers(ctx context.Context, voters Voters) (hasChang
 	}
 	seeded := all &^ s.view.getMembers()
 	proposal, err := m.prepareLocations(ctx, s)
+	if err == nil {
+		_, err = callEach(ctx, s, all&^seeded, func(ctx context.Context, _ int, store *blobstore.Store) (struct{}, error) {
+			return struct{}{}, store.WriteEncoded(ctx, s.view.getJoinRecordName(), nil)
+		})
+	}
 	if err != nil {
 		return false, err
 	}

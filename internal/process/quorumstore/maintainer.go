@@ -119,14 +119,26 @@ func (m *Maintainer) RepairAll(ctx context.Context) error {
 	return m.compareMembers(ctx, true, nil)
 }
 
-// RequireNoGrowth returns an error if a Store with one location finds that the nodes have begun to copy it to others.
+// RequireNoJoin returns an error if the nodes have begun to copy the archive to a location that is no member yet.
 // It follows RequireAllMembers, which lists the records.
-func (s *Store) RequireNoGrowth() error {
-	if current, _ := s.getView(); len(s.locations) == 1 && len(current.sets) > 0 {
+func (s *Store) RequireNoJoin(ctx context.Context) error {
+	current := s.beginSession()
+	defer current.endSession()
+	if len(current.view.sets) == 0 {
+		return nil
+	} else if len(s.locations) == 1 {
 		return fmt.Errorf("the archive is growing to %d locations, of which 1 is given; expected all of them once they have joined "+
 			"or, if no node's config has others any more, delete its directory %s", config.ReplicatedLocationCount, recordPrefix)
 	}
-	return nil
+	name := current.view.getJoinRecordName()
+	listings, err := callEach(ctx, current, s.getAllMask(), func(ctx context.Context, _ int, store *blobstore.Store) ([]string, error) {
+		return store.List(ctx, name)
+	})
+	if len(mergeListings(listings)) > 0 {
+		return fmt.Errorf("the nodes have begun to replace a location; expected the new config once that has joined "+
+			"or, if no node's config has it any more, delete the object %s from each location", name)
+	}
+	return err
 }
 
 // RequireAllMembers returns an error unless the configured locations are exactly the members, and all answer.
