@@ -56,7 +56,7 @@ func TestRestoreRefusesABackupOfDisksOlderThanTheArchive(t *testing.T) {
 	n := startNightlyTestWithConfig(t, func(node *config.Node) {
 		node.Cluster.ProtocolVersion, node.Cluster.Gateways[0].ListURL = fourthRelease.protocolVersion, ""
 	})
-	released := buildRelease(t, fourthRelease)
+	released, current := buildRelease(t, fourthRelease), n.old.Nodes[0].Command[0]
 	n.rollsForward = true
 	n.installDisksFromBeforeATransfer()
 	for _, node := range n.old.Nodes {
@@ -66,6 +66,11 @@ func TestRestoreRefusesABackupOfDisksOlderThanTheArchive(t *testing.T) {
 	require.NoError(t, localcluster.StartNodes(n.old.Nodes...))
 	n.waitUntilServing()
 	n.createBackup()
+	localcluster.KillNodes(n.old.Nodes...)
+	for _, node := range n.old.Nodes {
+		node.Command[0] = current
+	}
+	require.NoError(t, localcluster.StartNodes(n.old.Nodes...))
 	restoreArchive()
 	n.waitForStatusText("the disks are older than the archive")
 

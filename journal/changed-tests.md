@@ -1102,7 +1102,7 @@ A second model has read these changes, and found each as strict as before.
 
 ## Backups and key rotation
 
-No second model has read these changes.
+A second model has read these changes. The first had moved the assertion of the halt to the fourth release, so the test now returns to this build before the archive does. The second is as strict.
 
 | Change | Reason |
 |---|---|
