@@ -20,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
@@ -361,6 +362,40 @@ func TestPruneAfterAnAcceptedLossKeepsARestorableBackup(t *testing.T) {
 	l.createBackup(l.old.GetClusterFilePath())
 	require.Equal(t, []string{discardedName, keptName}, strings.Fields(l.runBackupCommand(0, "prune", "--keep", "1ns").stdout))
 	l.runRestore(0, directory, "--dry-run")
+}
+
+func TestNodesWriteABackupRightAfterAnAcceptedLoss(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1, ConfigureNode: func(node *config.Node) {
+		node.Backup = config.Backup{BlobStore: config.BlobStore{URL: node.Archive.URL, KeyFile: node.Archive.KeyFile}, Interval: config.Duration(2 * time.Hour)}
+	}})
+	create := []string{"backup", "create", "--on-nodes", "--full", "--cluster", l.old.GetClusterFilePath()}
+	l.registerAndArchive(l.old.Client, 0)
+	runCommand(t, 0, create...)
+	node, copyPath := l.old.Nodes[0], filepath.Join(t.TempDir(), "copy")
+	node.Kill()
+	require.NoError(t, errors.Join(node.CopyData(copyPath), node.Start(), l.old.WaitUntilServing(t.Context())))
+	l.registerAndArchive(l.old.Client, 0)
+	runCommand(t, 0, create...)
+	require.NotEmpty(t, l.runBackupCommand(0, "prune", "--keep", "1ns").stdout)
+	listManifests := func() []string {
+		names, err := l.store.List(t.Context(), export.ManifestPrefix)
+		require.NoError(t, err)
+		return names
+	}
+	node.Kill()
+	discardedNames := listManifests()
+
+	require.NoError(t, errors.Join(node.RollBackData(copyPath), node.Start()))
+	l.waitForStatus(l.old.Client, 0, isBehindArchive)
+	runCommand(t, 0, "cluster", "recover", "0", "--node", node.Name, "--accept-data-loss", "--cluster", l.old.GetClusterFilePath())
+	l.registerAndArchive(l.old.Client, 0)
+	waitUntil(t, func() error {
+		if slices.Equal(listManifests(), discardedNames) {
+			return errors.New("every backup is discarded, expected a new one")
+		}
+		return nil
+	})
+	l.runRestore(0, filepath.Join(t.TempDir(), "restored"), "--dry-run")
 }
 
 func TestDeleteRequiresThatAnEarlierBackupRollsForward(t *testing.T) {

@@ -19,6 +19,6 @@
 
 **Elsewhere.** `backup delete` had the same mistake, and also deleted a sole backup. It now requires such a replacement, and reads the archive between the two if that is the earlier one. The nodes' schedule deletes nothing. `archive pack` reads each segment from the pack in every location first, and packs discarded epochs like any other.
 
-**Cost.** Both commands need read access to the archive and its key. `delete` reads one whole chain. Disks that return to a time before every kept backup still leave none, if their loss is accepted instead of restored.
+**Cost.** Both commands need read access to the archive and its key. `delete` reads one whole chain. Disks that return to a time before every kept backup leave none [until the next one](accepted_loss_leaves_no_backup.md), if their loss is accepted instead of restored.
 
 **Tests.** `TestPruneAfterAnAcceptedLossKeepsARestorableBackup`, `TestDeleteRequiresThatAnEarlierBackupRollsForward` (e2e).

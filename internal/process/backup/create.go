@@ -54,6 +54,9 @@ type CreateOptions struct {
 	// These three apply without Store. IsScheduled returns a *NotDueError unless the interval has passed.
 	// IsNewLocation accepts an empty location that has held backups.
 	IsScheduled, IsFull, IsNewLocation bool
+	// EpochIDs has the current epoch of each partition, or 0. A later one than that of the last backup makes a
+	// scheduled backup due at once, since an accepted loss may have discarded all that are kept.
+	EpochIDs []uint64
 	// Meter and FailedNodes may be nil.
 	Meter       *CreateMeter
 	FailedNodes *FailedNodes

@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
 )
 
 const (
@@ -57,7 +58,8 @@ func (d *nodeDestination) prepareManifest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if dueTime := convertTime(d.lastChain.GetLastCutUnixNanos()).Add(d.schedule.GetInterval()); d.IsScheduled && d.manifest.CutUnixNanos < dueTime.UnixNano() {
+	dueTime := convertTime(d.lastChain.GetLastCutUnixNanos()).Add(d.schedule.GetInterval())
+	if d.IsScheduled && d.manifest.CutUnixNanos < dueTime.UnixNano() && !d.hasLaterEpoch() {
 		return &NotDueError{dueTime}
 	} else if d.IsScheduled && isBackupRunning {
 		return &NotDueError{}
@@ -81,6 +83,17 @@ func (d *nodeDestination) prepareManifest(ctx context.Context) error {
 		d.manifest.Version, d.manifest.ParentName = incrementalFormatVersion, names[len(names)-1]
 	}
 	return nil
+}
+
+// hasLaterEpoch reports whether a partition has begun an epoch since the last backup.
+func (d *nodeDestination) hasLaterEpoch() bool {
+	for index, snapshot := range d.lastChain.GetSnapshots() {
+		// The first snapshot is the control group's.
+		if index > 0 && index <= len(d.EpochIDs) && d.EpochIDs[index-1] > recovery.GetEpochID(snapshot.Term) {
+			return true
+		}
+	}
+	return false
 }
 
 // findLastChain takes the schedule of the first node that has one. A node that has missed a backup knows an earlier chain.

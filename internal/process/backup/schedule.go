@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -24,6 +25,14 @@ type Scheduler struct {
 
 	nextTime   time.Time
 	retryDelay time.Duration
+	epochIDs   []uint64
+}
+
+// RecordEpochs ends the wait for the next backup if a partition has begun an epoch. See CreateOptions.EpochIDs.
+func (s *Scheduler) RecordEpochs(epochIDs []uint64) {
+	if !slices.Equal(epochIDs, s.epochIDs) {
+		s.epochIDs, s.nextTime, s.retryDelay = epochIDs, time.Time{}, 0
+	}
 }
 
 // RunIfDue returns once the backup has ended.

@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
@@ -63,9 +64,18 @@ func (i *instance) runBackupSchedule(ctx context.Context) {
 	scheduler.GetUnixNanos, scheduler.Logger = i.node.GetUnixNanos, i.logger
 	for delay.SleepFor(ctx, backupPollInterval) {
 		if isBackupCoordinator(i.node, i.config.ID) {
+			scheduler.RecordEpochs(listEpochIDs(i.node))
 			scheduler.RunIfDue(ctx)
 		}
 	}
+}
+
+// listEpochIDs returns the epoch of each partition's last known leader, or 0.
+func listEpochIDs(self *node.Node) (epochIDs []uint64) {
+	for _, notice := range self.GetLeaderTable().Notices {
+		epochIDs = append(epochIDs, recovery.GetEpochID(notice.GetTerm()))
+	}
+	return epochIDs
 }
 
 func isBackupCoordinator(self *node.Node, id group.NodeID) bool {
@@ -84,7 +94,9 @@ func (i *instance) createScheduledBackup(ctx context.Context) (*backup.Manifest,
 				"byte_count", meter.ByteCount.Load())
 		}
 	})
-	return backup.CreateFromPeers(ctx, i.describePeers(), backup.CreateOptions{IsScheduled: true, ExportID: rand.Uint64(), Meter: meter, FailedNodes: &i.backups.failedNodes})
+	return backup.CreateFromPeers(ctx, i.describePeers(), backup.CreateOptions{
+		IsScheduled: true, EpochIDs: listEpochIDs(i.node), ExportID: rand.Uint64(), Meter: meter, FailedNodes: &i.backups.failedNodes,
+	})
 }
 
 func (b *nodeBackups) collectMetrics(emit emitter, store *storage.Store) {
