@@ -63,9 +63,7 @@ func TestNodeThatMayNotListWritesNoBackupUnderARetiredKey(t *testing.T) {
 	require.NoError(t, runWithCredentials(verify...))
 
 	knownbug.ExpectFailure(t, "unlisted_writer_uses_retired_key", func() error {
-		if runWithCredentials(create...) != nil {
-			return nil
-		}
+		_ = runWithCredentials(create...) // A refusal is correct.
 		return runWithCredentials(verify...)
 	})
 	require.NoError(t, runWithCredentials(append(rekey, "--use-retired-keys")...))
