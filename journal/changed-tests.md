@@ -1124,3 +1124,5 @@ No second model has read these changes. The first three apply only to the [new s
 | A transfer that stays paid must have its row, or an operator's acknowledgement as a lost payment | Stricter, also in seeds 8000000 to 8999999. A loss of history had excused the missing row. |
 | The fixed seeds require `outcome.lost_job_payment` again | Stricter. 78bc1642 had dropped it without a record. |
 | The checker's `payouts` omits the payments of the modules `billing` and `purchases` | They are new, and `jobs` and `expiry` check them. |
+
+`TestListOfPendingIntentsHasThoseOfEveryEarlierReceipt` expects the intents and `AwaitsOutcome` during a stranded lock, instead of a refusal. A second model has read it: it keeps the first assertion, and adds the list's content and its wait.

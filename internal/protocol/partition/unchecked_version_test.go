@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -16,8 +17,10 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
+	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/versiongate"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // createChangedDeployment returns the requests that stage and activate a version. Like those of an earlier release, they name no protocol.
@@ -151,4 +154,29 @@ func TestVersionFromAnEarlierControlLeaderRunsOnlyUnderItsProtocol(t *testing.T)
 	c.RunFor(2 * view.IdleTickInterval)
 	require.Zero(t, leader.call(newQuery("get:a/1:a", "a/1")).Code)
 	require.Zero(t, leader.call(c.newCommand("add:a/1:a", "a/1")).Code)
+}
+
+// unreadableLossClient lists the archive, and cannot read its discarded segments.
+type unreadableLossClient struct{ checkpoint.ArchiveClient }
+
+func (unreadableLossClient) ListLostDeployments(context.Context, ledger.End, int64) ([]ledger.LostDecision, error) {
+	return nil, ledger.ErrUnreadableLoss
+}
+
+func TestBarReturnsOnceItsSegmentIsReadable(t *testing.T) {
+	c, _, _ := loseRequiringDeployment(t)
+	readable := c.archive.Client
+	c.archive.Client = unreadableLossClient{readable}
+	gate := c.group.getLeader().readiness.Versions
+	*gate = versiongate.Gate{Replica: gate.Replica, ColdStart: gate.ColdStart}
+	c.RunFor(10 * time.Second)
+	knownbug.ExpectFailure(t, "unreadable_deployment_bars_nothing", func() error {
+		if c.call(c.newCommand("add:a/1:a", "a/1")).Receipt != nil {
+			return errors.New("the barred version has committed a command")
+		}
+		return nil
+	})
+	c.archive.Client = readable
+	c.RunFor(20 * time.Second)
+	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
 }

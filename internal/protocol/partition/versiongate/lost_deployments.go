@@ -23,8 +23,10 @@ const (
 	// lossStartMargin exceeds the skew between the clocks of two leaders.
 	lossStartMargin = time.Second
 	// After maxUnreadableCount reads in which the archive has answered, but not with all discarded entries, the readable
-	// ones suffice. Damage is a reason to restore, so it must not stop the restored cluster.
+	// ones suffice. Damage is a reason to restore, so it must not stop the restored cluster. The reads continue, since
+	// the failure may be transient, and each further one doubles their delay, at most maxDelayDoublings times.
 	maxUnreadableCount = 3
+	maxDelayDoublings  = 9
 )
 
 // lostDeployments is what the archive has beyond the history of epochID, from sinceUnixNanos on.
@@ -61,7 +63,7 @@ func (g *Gate) AdvanceSearch() (isBehind bool) {
 	return isAwaited && (lost.hasFailed || !lost.followsComparison)
 }
 
-// findPendingSearch returns nil unless the replica has yet to read the lost deployments. isAwaited is true if commands wait for that.
+// findPendingSearch returns nil unless the replica has yet to read all lost deployments. isAwaited is true if commands wait for that.
 func (g *Gate) findPendingSearch() (_ *lostDeployments, isAwaited bool) {
 	if g.Archive == nil || !g.Status.CaughtUp {
 		return nil, false
@@ -73,10 +75,10 @@ func (g *Gate) findPendingSearch() (_ *lostDeployments, isAwaited bool) {
 	if epochID := g.GetMachine().GetLineage().GetEpoch(); g.lost == nil || g.lost.epochID != epochID || g.lost.sinceUnixNanos > sinceUnixNanos {
 		g.lost = &lostDeployments{epochID: epochID, sinceUnixNanos: sinceUnixNanos, followsComparison: !g.ColdStart.MayArchiveEpoch()}
 	}
-	if g.lost.isRead {
+	if g.lost.isRead && !g.lost.hasFailed {
 		return nil, false
 	}
-	return g.lost, isKnown || g.lost.followsComparison
+	return g.lost, !g.lost.isRead && (isKnown || g.lost.followsComparison)
 }
 
 // GetUncheckedReason is empty unless this replica leads and must first learn which deployments are lost.
@@ -102,11 +104,18 @@ func (g *Gate) readLostDeployments(lost *lostDeployments) {
 			if lost.hasFailed = err != nil; errors.Is(err, ledger.ErrUnreadableLoss) {
 				lost.unreadableCount++
 			}
-			if err != nil && lost.unreadableCount < maxUnreadableCount || g.GetMachine() == nil {
-				g.Loop.PostAfter(view.LossCheckRetryDelay, func() { lost.isReading = false })
-				return
+			if g.GetMachine() == nil {
+				lost.hasFailed = true
+			} else if err == nil || lost.unreadableCount >= maxUnreadableCount {
+				lost.isRead = true
+				if bars := g.selectBars(deployments); err == nil || len(bars) > len(lost.bars) {
+					lost.bars = bars
+				}
 			}
-			lost.isRead, lost.bars = true, g.selectBars(deployments)
+			if lost.hasFailed {
+				doublingCount := min(max(lost.unreadableCount-maxUnreadableCount, 0), maxDelayDoublings)
+				g.Loop.PostAfter(view.LossCheckRetryDelay<<doublingCount, func() { lost.isReading = false })
+			}
 		})
 	})
 }
