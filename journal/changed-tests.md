@@ -1097,7 +1097,7 @@ A second model has read these changes, and found each as strict as before.
 | `TestKnownBugCrashOfAllNodesForgetsTheirCalls` is replaced by `TestCallsCountAfterACrashOfAllNodes` | The bug is fixed. The new test has the same limit of 50, a second one, and more orders of restarts. |
 | `TestLockedEntityDelaysOnlyItsOwnLostPayment` and `TestRestoredClusterDoesNotKnowTheGatewaysOfItsLostHistory` call changed signatures | Their assertions are the same. |
 
-`TestListOfPendingIntentsHasThoseOfEveryEarlierReceipt` requires the logged intent and `awaits_outcome` during a stranded lock, [instead of a refusal](bugs/effect_list_trails_receipt.md). No second model has read that.
+`TestListOfPendingIntentsHasThoseOfEveryEarlierReceipt` requires the logged intent and `awaits_outcome` during a stranded lock, [instead of a refusal](bugs/effect_list_trails_receipt.md). A second model found it as strict: it keeps the first assertion, and adds the list's content and its wait.
 `TestHoldEndsAfterTheLossOfOverTwoMillionPayments` now gives up at the third reading, which is stricter. On the matcher before the parts it then fails in 46 s, where it had still run after 6 minutes.
 
 ## Backups and key rotation
@@ -1114,7 +1114,7 @@ A second model has read these changes. The first had moved the assertion of the 
 
 ## Combined seeds
 
-No second model has read these changes. The first three apply only to the [new seeds](combined-seeds.md), and each followed a failure.
+The first three apply only to the [new seeds](combined-seeds.md), and each followed a failure. A second model has read the code of the first and the third, and found each limited to its stated case.
 
 | Change | Reason |
 |---|---|
@@ -1124,5 +1124,3 @@ No second model has read these changes. The first three apply only to the [new s
 | A transfer that stays paid must have its row, or an operator's acknowledgement as a lost payment | Stricter, also in seeds 8000000 to 8999999. A loss of history had excused the missing row. |
 | The fixed seeds require `outcome.lost_job_payment` again | Stricter. 78bc1642 had dropped it without a record. |
 | The checker's `payouts` omits the payments of the modules `billing` and `purchases` | They are new, and `jobs` and `expiry` check them. |
-
-`TestListOfPendingIntentsHasThoseOfEveryEarlierReceipt` expects the intents and `AwaitsOutcome` during a stranded lock, instead of a refusal. A second model has read it: it keeps the first assertion, and adds the list's content and its wait.
