@@ -11,3 +11,5 @@
 **Cost.** One write and one read for each node every 10 s, only with that field.
 
 **Test.** `TestSoleLocationThatTakesNoWriteSurvivesNoZone` (e2e).
+
+**A fault of this fix.** A sole location without a zone is not probed, so it counted as unwritable, and `status` said "would NOT survive" instead of "unknown". `TestThirtyNodesHealAfterLosingNodesAndAZone` failed on that. Only a location with a zone needs the probe now.

@@ -11,7 +11,9 @@ import (
 )
 
 func (i *instance) assessArchive(zone string) client.ArchiveSurvival {
-	isSoleUsable := i.successors.GetLeaseExpiry() > systemUptime.getUptime() && i.isSoleLocationWritable.Load()
+	// A sole location without a zone gets no probe, and its best verdict is "unknown".
+	mayBeWritable := i.config.Archive.Zone == "" || i.isSoleLocationWritable.Load()
+	isSoleUsable := i.successors.GetLeaseExpiry() > systemUptime.getUptime() && mayBeWritable
 	return assessLocations(i.config.Archive.ListLocations(), i.locations.ListStatuses(), isSoleUsable, zone)
 }
 
