@@ -1124,3 +1124,13 @@ The first three apply only to the [new seeds](combined-seeds.md), and each follo
 | A transfer that stays paid must have its row, or an operator's acknowledgement as a lost payment | Stricter, also in seeds 8000000 to 8999999. A loss of history had excused the missing row. |
 | The fixed seeds require `outcome.lost_job_payment` again | Stricter. 78bc1642 had dropped it without a record. |
 | The checker's `payouts` omits the payments of the modules `billing` and `purchases` | They are new, and `jobs` and `expiry` check them. |
+
+## Slices of a listing
+
+[The fix](bugs/return_excuses_omitted_payment.md) removes the second reading that these tests of `internal/protocol/partition` counted. Their gateway states any requested period and lists all payments for it, which breaks the contract once a period is shorter.
+
+| Change | Reason |
+|---|---|
+| `TestContinuingReturnsLetAnOrdinaryHoldEnd` replaces `TestReturnsOfUnreadPaymentsCostOneMoreReading` | It required the release after two inexact readings, which was the bug. The new gateway lists by period, and has three returns in each reading instead of one. |
+| `TestContinuingReturnsLetAManualHoldEndItsComparison` replaces `TestManualHoldEndsItsComparisonWithTheFirstExactReading` | Stricter: the returns never cease. |
+| `TestSuccessiveReturnsNeitherRepeatAPaymentNorRestartTheListing` counts only first pages of the whole period | A slice has a first page too, and is no restart. |

@@ -42,7 +42,7 @@ The hold was not timed on a cluster at 50,000 commands a second. Its least time 
 ## What changed in strictness
 
 - A repeated key is now found anywhere among 8 million, and was found only within a batch of 500,000.
-- While payments are returned, the count of all pages is exact only if the cursor is an offset. Otherwise it is checked within the number of those returns ([`return_excuses_omitted_payment`](bugs/return_excuses_omitted_payment.md)).
+- While payments are returned, the count of all pages is not exact, so shorter periods confirm it ([`return_excuses_omitted_payment`](bugs/return_excuses_omitted_payment.md)).
 - A fetched listing no longer compares the body of a pending intent whose key has already had a result. The history has that payment. A second reader found no such intent: a key is emitted once in a history, a review is no result, and `resend` is refused after an acceptance.
 
 ## Wrong guesses

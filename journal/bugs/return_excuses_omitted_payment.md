@@ -1,27 +1,28 @@
-# A return can excuse a listing that omits a payment
+# A return could excuse a listing that omitted a payment
 
-Narrowed. **Found by** a model tester, and shown on real processes.
+`return_excuses_omitted_payment`. **Found by** a model tester, and shown on real processes. No release had it.
 
-**How it shows.** A gateway breaks its contract: its pages lack a payment that `payment_count` includes. Its cursor names a payment, and it returns one from an earlier page during the listing.
-The count passes, and the omitted payment is not compared. `3cee434d` refused every listing whose count changed, so its hold never ended while returns continued.
+**How it showed.** A gateway breaks its contract: its pages lack a payment that `payment_count` includes. It returns a payment from an earlier page during the listing.
+The count passed, the omitted payment was not compared, and the hold ended. `3cee434d` refused every listing whose count changed, so its hold [never ended while returns continued](returns_invalidate_listing.md).
 
-**Cause.** Those answers equal the ones of a correct gateway that has returned the omitted payment before its page. Only an offset reveals on which side of the cursor a return was.
+**Cause.** Those answers equal the ones of a correct gateway that has returned the omitted payment before its page. No number of readings of the same period tells the two apart while each has a return.
 
-**Fix.** A listing whose pages have fewer payments than the first one counted is read again, once, unless a shift has shown that its cursor is an offset. Only a return of an unread payment causes that,
-and it doubles the listing's time. A second reading without a return has an exact count, as in `3cee434d`.
+**Fix.** A reading counts by itself only if it has as many payments as its first page counted. Otherwise the period is listed again in slices, each of which must have a constant count and that many distinct keys, all known from the first reading.
+Payments only leave a period, so such a slice is complete for good. A slice's duration halves after a failure and doubles after a success, and the end of the confirmed part is stored for the next leader. Ordinary and manual holds have the same rule.
 
-**What is left, and why no reader can remove it.** Let every reading have a return. A gateway that omits X and returns a payment behind the cursor gives the same pages and counts as a correct one that, in the
-first reading, returns X before its page, and in each later one a payment that no reading has reached. Comparing the readings' keys does not help: it yields the sum of the returns behind one cursor and ahead of the next, which
-both stories share once the correct gateway also has one such payment for each reading. So a reader either accepts both, or holds a correct gateway's payments for as long as its returns continue,
-which was [`returns_invalidate_listing`](returns_invalidate_listing.md). A gateway that omits a payment and does not count it was never noticed either.
+| Attempt | Result |
+|---|---|
+| A second reading | One return in each reading still hid the payment. |
+| Slices instead of the first reading | Rejected: a gateway may widen a period and does not define its ends, so a payment could be lost or repeated at each cut. Slices that only confirm keys may overlap. |
+| No slices once the pages have shifted | A key cursor looks like that if the first payment of a page is returned. |
+| No slices once a shifted page has kept its next cursor, which proves an offset | The count is not exact even then: within 18 seeds of random returns, one excused an omitted payment. |
 
-**The default for that remainder.** An omitted payment matters only if it is lost. So once a hold is manual, because of its cause or because the listing shows any lost payment, nothing is excused: the lost payments that were
-found are recorded, and the listing is read again until a reading has all that its first page counted, or an operator supplies a statement. That operator is needed anyway. A hold without any sign of a loss
-still ends after the second reading, and logs the count and the period. A loss thus stays hidden only if the archive is an old copy, the gateway omits every one of its payments, and both readings have a return.
-The cost is that a manual hold with a correct gateway, key cursors and a return of an unread payment in every reading needs a statement.
+**Cost.** Nothing without a return. In the simulator, 30 pages with a random return at every 5th, 9th or 20th call took 118, 111 and 39 calls on average over 12 seeds, and 132 at most.
+On real processes, 40 pages with a return at every 10th call took 169 calls. With an omitted payment, the hold had ended after 12 s, and now stayed for the 60 s of the run.
 
-**Rejected.** Halving the period until each part has a constant count is exact, but the contract lets a gateway widen a period and does not define its ends, so a correct gateway could lose or repeat a payment at each cut.
-Requiring a snapshot, or the returned keys on each page, changes the contract.
+**What is left.** A correct gateway whose shortest period still meets a return in every reading, as one that lists whole days, keeps its hold until a statement: `returns_keep_hold_of_widened_listing`.
+Its answers are those of the faulty one, so no reader can end only its hold. A slice also has to fit into one leader's term.
+A gateway that neither lists nor counts a payment was never noticed, and the slices do not search for a second payment of a key that the first reading had.
 
-**Tests.** `TestReturnDoesNotExcuseAnOmittedPaymentIfCursorsAreKeys`, `TestReturnsExcuseNoOmittedPaymentOnceALossIsKnown`, `TestManualHoldEndsItsComparisonWithTheFirstExactReading` and `TestReturnsOfUnreadPaymentsCostOneMoreReading` in `internal/protocol/partition`.
-`TestKnownBugReturnsInBothReadingsExcuseAnOmittedPayment` is the expected failure.
+**Tests.** `TestReturnsInBothReadingsExcuseNoOmittedPayment`, `TestContinuingReturnsExcuseNoOmittedPayment` and `TestContinuingReturnsLetAManualHoldEndItsComparison` in `internal/protocol/partition` fail without the fix.
+`TestContinuingReturnsLetAnOrdinaryHoldEnd` guards the correct gateway, and `TestKnownBugReturnsKeepTheHoldOfAWidenedListing` is the expected failure.

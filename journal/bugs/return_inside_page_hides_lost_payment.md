@@ -7,8 +7,8 @@ So it did if a page lacked one payment while another one was returned.
 
 **Cause.** The lower `payment_count` came one page after the shift, and only the last page was read again. The skipped payment preceded it. The final count passed, since any return excused one missing payment.
 
-**Fix.** The last two pages are read again. Each key that has left them proves a return of a payment that was read, and so excuses nothing. With an offset as cursor, that makes the count exact.
-[Other cursors](return_excuses_omitted_payment.md) skip nothing.
+**Fix.** The last two pages are read again. Each key that has left them proves a return of a payment that was read, and so excuses nothing. That was taken for an exact count if the cursor is an offset,
+which [it is not](return_excuses_omitted_payment.md).
 
 A first version took each key that a repeated page passed over for returned. Random listings showed that a second return can skip such a key, which then came back as a repeat
 (`TestReturnInsideARepeatedPageReportsNoRepeat`). The final one hid and repeated nothing in 100,000 of them.

@@ -1791,10 +1791,11 @@ type ListingPosition struct {
 	ExpectedKeys []byte `protobuf:"bytes,10,opt,name=expected_keys,json=expectedKeys,proto3" json:"expected_keys,omitempty"`
 	// The keys that have left the start of a repeated page. Each proves a return of a payment that was read.
 	MissingKeyCount uint64 `protobuf:"varint,11,opt,name=missing_key_count,json=missingKeyCount,proto3" json:"missing_key_count,omitempty"`
-	// An earlier reading has lacked a counted payment, which may have been returned before its page.
-	IsSecondReading bool `protobuf:"varint,12,opt,name=is_second_reading,json=isSecondReading,proto3" json:"is_second_reading,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// After the last page: complete slices cover the period up to this time, and the present one has this duration.
+	ConfirmedUntilUnixNanos int64 `protobuf:"varint,13,opt,name=confirmed_until_unix_nanos,json=confirmedUntilUnixNanos,proto3" json:"confirmed_until_unix_nanos,omitempty"`
+	SliceNanos              int64 `protobuf:"varint,14,opt,name=slice_nanos,json=sliceNanos,proto3" json:"slice_nanos,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ListingPosition) Reset() {
@@ -1890,11 +1891,18 @@ func (x *ListingPosition) GetMissingKeyCount() uint64 {
 	return 0
 }
 
-func (x *ListingPosition) GetIsSecondReading() bool {
+func (x *ListingPosition) GetConfirmedUntilUnixNanos() int64 {
 	if x != nil {
-		return x.IsSecondReading
+		return x.ConfirmedUntilUnixNanos
 	}
-	return false
+	return 0
+}
+
+func (x *ListingPosition) GetSliceNanos() int64 {
+	if x != nil {
+		return x.SliceNanos
+	}
+	return 0
 }
 
 type ListingPage struct {
@@ -2672,7 +2680,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12(\n" +
 	"\x10until_unix_nanos\x18\x03 \x01(\x03R\x0euntilUnixNanos\x12\x1b\n" +
-	"\tkey_scope\x18\x04 \x01(\x04R\bkeyScope\"\xb5\x03\n" +
+	"\tkey_scope\x18\x04 \x01(\x04R\bkeyScope\"\xed\x03\n" +
 	"\x0fListingPosition\x12\x1d\n" +
 	"\n" +
 	"page_count\x18\x01 \x01(\x04R\tpageCount\x12\x1d\n" +
@@ -2686,8 +2694,10 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\frecent_pages\x18\t \x03(\v2\x17.quorate.v1.ListingPageR\vrecentPages\x12#\n" +
 	"\rexpected_keys\x18\n" +
 	" \x01(\fR\fexpectedKeys\x12*\n" +
-	"\x11missing_key_count\x18\v \x01(\x04R\x0fmissingKeyCount\x12*\n" +
-	"\x11is_second_reading\x18\f \x01(\bR\x0fisSecondReadingJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"9\n" +
+	"\x11missing_key_count\x18\v \x01(\x04R\x0fmissingKeyCount\x12;\n" +
+	"\x1aconfirmed_until_unix_nanos\x18\r \x01(\x03R\x17confirmedUntilUnixNanos\x12\x1f\n" +
+	"\vslice_nanos\x18\x0e \x01(\x03R\n" +
+	"sliceNanosJ\x04\b\x06\x10\aJ\x04\b\b\x10\tJ\x04\b\f\x10\r\"9\n" +
 	"\vListingPage\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\"F\n" +

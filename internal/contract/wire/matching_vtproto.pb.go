@@ -539,7 +539,8 @@ func (m *ListingPosition) CloneVT() *ListingPosition {
 	r.SinceUnixNanos = m.SinceUnixNanos
 	r.NextCursor = m.NextCursor
 	r.MissingKeyCount = m.MissingKeyCount
-	r.IsSecondReading = m.IsSecondReading
+	r.ConfirmedUntilUnixNanos = m.ConfirmedUntilUnixNanos
+	r.SliceNanos = m.SliceNanos
 	if rhs := m.RecentPages; rhs != nil {
 		tmpContainer := make([]*ListingPage, len(rhs))
 		for k, v := range rhs {
@@ -2204,15 +2205,15 @@ func (m *ListingPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsSecondReading {
+	if m.SliceNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SliceNanos))
 		i--
-		if m.IsSecondReading {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+		dAtA[i] = 0x70
+	}
+	if m.ConfirmedUntilUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedUntilUnixNanos))
 		i--
-		dAtA[i] = 0x60
+		dAtA[i] = 0x68
 	}
 	if m.MissingKeyCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingKeyCount))
@@ -3491,8 +3492,11 @@ func (m *ListingPosition) SizeVT() (n int) {
 	if m.MissingKeyCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingKeyCount))
 	}
-	if m.IsSecondReading {
-		n += 2
+	if m.ConfirmedUntilUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedUntilUnixNanos))
+	}
+	if m.SliceNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SliceNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7320,11 +7324,11 @@ func (m *ListingPosition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 12:
+		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSecondReading", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedUntilUnixNanos", wireType)
 			}
-			var v int
+			m.ConfirmedUntilUnixNanos = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7334,12 +7338,30 @@ func (m *ListingPosition) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ConfirmedUntilUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsSecondReading = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SliceNanos", wireType)
+			}
+			m.SliceNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SliceNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12485,11 +12507,11 @@ func (m *ListingPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 12:
+		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSecondReading", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedUntilUnixNanos", wireType)
 			}
-			var v int
+			m.ConfirmedUntilUnixNanos = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12499,12 +12521,30 @@ func (m *ListingPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ConfirmedUntilUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsSecondReading = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SliceNanos", wireType)
+			}
+			m.SliceNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SliceNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,7 +19,7 @@ type comparison struct {
 	supplied *Statement
 	scope    uint64
 	// candidates is nil while the reader runs. It then has those of the whole listing, or of one part if they are many.
-	// The reader stays only while a part remains, or if its count is inexact.
+	// The reader stays only while a part remains, or until slices have confirmed an inexact count.
 	reader     *listingReader
 	candidates map[string]*candidate
 	// hasUnmarkedPart is true if an earlier part lacks the marks that a manual hold needs.
@@ -27,9 +27,8 @@ type comparison struct {
 	marking         markingProgress
 }
 
-// isPartial and isCountInexact require candidates.
-func (c *comparison) isPartial() bool      { return c.reader != nil && !c.reader.hasLastPage() }
-func (c *comparison) isCountInexact() bool { return c.reader != nil && c.reader.hasLastPage() }
+// isPartial requires candidates.
+func (c *comparison) isPartial() bool { return c.reader != nil && !c.reader.hasLastPage() }
 
 // candidate is a payment that no finished intent accounts for.
 type candidate struct {
@@ -119,18 +118,27 @@ func (p *pass) compareListing(done func(error)) {
 	if c.reader == nil {
 		c.reader = p.createListingReader()
 	}
-	startTime := p.Loop.GetElapsed()
-	c.reader.pass, p.readingDeadline = p, startTime+maxReadingDuration
-	c.reader.advance(func(err error) {
-		p.readingDeadline, p.readingDuration = 0, p.Loop.GetElapsed()-startTime
+	p.runReader(c.reader.advance, func(err error) {
 		if err != nil {
-			done(fmt.Errorf("compare the gateway's listing: %w", err))
+			done(err)
 			return
 		}
-		if c.candidates = c.reader.takeCandidates(); !c.isPartial() && !mayHaveOmittedPayment(c.reader.position) {
+		if c.candidates = c.reader.takeCandidates(); !c.isPartial() && c.reader.position.ReadCount >= c.reader.position.FirstTotalCount {
 			c.reader = nil
 		}
 		done(nil)
+	})
+}
+
+// runReader runs a step of the comparison's reader, which ends the pass after maxReadingDuration.
+func (p *pass) runReader(read step, done func(error)) {
+	startTime := p.Loop.GetElapsed()
+	p.comparison.reader.pass, p.readingDeadline = p, startTime+maxReadingDuration
+	read(func(err error) {
+		if p.readingDeadline, p.readingDuration = 0, p.readingDuration+p.Loop.GetElapsed()-startTime; err != nil {
+			err = fmt.Errorf("compare the gateway's listing: %w", err)
+		}
+		done(err)
 	})
 }
 
@@ -140,28 +148,6 @@ func (p *pass) requireLastPart(done func(error)) {
 		p.comparison.candidates = nil
 		done(errNothingToDo)
 		return
-	}
-	done(nil)
-}
-
-// requireExactCount excuses no missing payment once history is known to be lost, since that payment may be lost too.
-func (p *pass) requireExactCount(done func(error)) {
-	c := p.comparison
-	if !c.isCountInexact() {
-		done(nil)
-		return
-	}
-	c.candidates = nil
-	done(c.reader.discardListing(fmt.Errorf("the listing has %d of the %d payments that its first page counted, and a manual hold needs all, "+
-		"so it is read again; if returns continue, supply a statement with 'quorate effects match'", c.reader.position.ReadCount, c.reader.position.FirstTotalCount)))
-}
-
-// reportInexactCount precedes the release of a hold without any sign of a loss, which continuing returns must not prevent.
-func (p *pass) reportInexactCount(done func(error)) {
-	if c := p.comparison; c.isCountInexact() {
-		p.Logger.Warn("counted payments were on no page of two readings, and are taken for returned; compare the gateway's records of the period",
-			"gateway", p.gateway.Name, "payment_count", c.reader.position.FirstTotalCount-c.reader.position.ReadCount,
-			"since", formatTime(c.period.sinceUnixNanos), "until", formatTime(c.period.untilUnixNanos))
 	}
 	done(nil)
 }

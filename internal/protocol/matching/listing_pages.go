@@ -70,7 +70,8 @@ func (g *pager) recordSuccess() {
 
 // fetchPage makes one call, or waits for its time. After a failure it ends the pass rather than wait for long, so the reason is logged.
 func (r *listingReader) fetchPage(done func(error)) {
-	if len(r.calls.queue) > 0 && r.pager.repeatedPageTotal == nil && r.calls.queue[0].cursor == r.position.NextCursor {
+	_, cursor := r.selectNextPage()
+	if len(r.calls.queue) > 0 && r.pager.repeatedPageTotal == nil && r.calls.queue[0].cursor == cursor {
 		r.takePage(done)
 		return
 	}
@@ -82,21 +83,30 @@ func (r *listingReader) fetchPage(done func(error)) {
 		r.Loop.PostAfter(delay, func() { done(nil) })
 		return
 	}
-	cursor := r.position.NextCursor
-	if r.pager.repeatedPageTotal != nil {
-		cursor = r.position.RecentPages[0].Cursor
-	}
 	r.startPageCall(cursor)
 	r.takePage(done)
+}
+
+func (r *listingReader) selectNextPage() (requested period, cursor string) {
+	switch {
+	case r.slice != nil:
+		return r.slice.period, r.slice.cursor
+	case r.pager.repeatedPageTotal != nil:
+		return r.comparison.period, r.position.RecentPages[0].Cursor
+	}
+	return r.comparison.period, r.position.NextCursor
 }
 
 func (r *listingReader) receivePage(call *pageCall) error {
 	err := call.err
 	if err == nil {
-		err = call.page.checkPeriod(r.comparison.period, r.Loop.GetUnixNanos())
+		requested, _ := r.selectNextPage()
+		err = call.page.checkPeriod(requested, r.Loop.GetUnixNanos())
 	}
 	if err == nil {
-		r.pager.recordSuccess()
+		if r.pager.recordSuccess(); r.slice != nil {
+			return r.addSlicePage(call.page)
+		}
 		return r.addPage(call.cursor, call.page)
 	}
 	r.calls = pageCalls{}
@@ -129,12 +139,6 @@ func (r *listingReader) addPage(cursor string, page *Statement) error {
 	if err := page.checkCount(countUnreturnedPayments(position, total)); err != nil {
 		return r.discardListing(err)
 	}
-	if page.NextCursor == "" && mayHaveOmittedPayment(position) && !position.IsSecondReading {
-		err := r.discardListing(fmt.Errorf("the listing has %d of the %d payments that its first page counted, so it is read again",
-			position.ReadCount, position.FirstTotalCount))
-		r.position.IsSecondReading = true
-		return err
-	}
 	for _, payment := range payments {
 		r.storage.addPayment(payment, r.addPayment(payment.Key, payment.Body))
 	}
@@ -143,12 +147,6 @@ func (r *listingReader) addPage(cursor string, page *Statement) error {
 	position.SinceUnixNanos, r.pager.repeatedPageTotal = min(position.SinceUnixNanos, page.getSinceUnixNanos()), nil
 	addRecentPage(position, cursor, page)
 	return nil
-}
-
-// mayHaveOmittedPayment takes the position after the last page. A counted payment that no page had was either returned before its
-// page, or omitted while an earlier one was returned. Only pages that have shifted tell those apart, since their cursor is an offset.
-func mayHaveOmittedPayment(position *wire.ListingPosition) bool {
-	return position.ReadCount < position.FirstTotalCount && position.MissingKeyCount == 0
 }
 
 func addRecentPage(position *wire.ListingPosition, cursor string, page *Statement) {
@@ -212,8 +210,7 @@ func omitExpectedPayments(position *wire.ListingPosition, payments []Payment) (u
 }
 
 // countUnreturnedPayments returns the possible number of read payments that are still listed, and of several the nearest to total.
-// The returns among them are at most the fall of payment_count, and at least the keys that the repeated pages have lacked. If the
-// cursor is an offset, each such return shifts one key off a repeated page, so the last page's count is checked exactly.
+// The returns among them are at most the fall of payment_count, and at least the keys that the repeated pages have lacked.
 func countUnreturnedPayments(position *wire.ListingPosition, total uint64) int {
 	minReturnCount := int(position.MissingKeyCount) + len(position.ExpectedKeys)/len(wire.FinishedKey{})
 	readCount := int(position.ReadCount)

@@ -7,6 +7,7 @@ package matching
 //  3. Read the listing (listing_pages.go). A payment with a finished key needs no more work.
 //  4. Find the intents of the other payments. They are the oldest of their outboxes, so that scan ends early.
 //  5. Only if a key is still unknown, read every row (stored_row_scan.go).
+//  6. Only if returns have left the count inexact, confirm the listing in slices (listing_slices.go).
 //
 // journal/resumable-matching.md has the alternatives.
 
@@ -37,6 +38,8 @@ type listingReader struct {
 	keys *keyIndex
 	// position has no pages until the first one has been accepted.
 	position *wire.ListingPosition
+	// slice is nil until the last page has been compared.
+	slice *listingSlice
 	// steps precede the next page. The first one is repeated after an error.
 	steps   []step
 	pager   pager
@@ -56,7 +59,7 @@ func (p *pass) createListingReader() *listingReader {
 func (r *listingReader) clearListing() {
 	r.batch, r.kept, r.steps, r.storage = map[string]*candidate{}, map[string]*candidate{}, nil, listingStorage{}
 	r.position, r.pager.repeatedPageTotal = &wire.ListingPosition{SinceUnixNanos: r.comparison.period.sinceUnixNanos}, nil
-	r.batchCount, r.calls = 0, pageCalls{}
+	r.batchCount, r.calls, r.slice = 0, pageCalls{}, nil
 	r.keys.clearListedKeys()
 }
 

@@ -54,7 +54,8 @@ func guessNextCursor(page []byte) (cursor string) {
 
 func (r *listingReader) startPageCall(cursor string) {
 	r.pager.nextCallTime = r.Loop.GetElapsed() + max(rateDivisor*time.Second/time.Duration(max(r.gateway.RequestsPerSecond, 1)), r.pager.throttledInterval)
-	requested, timeout := r.comparison.period, time.Duration(r.gateway.RequestTimeout)
+	requested, _ := r.selectNextPage()
+	timeout := time.Duration(r.gateway.RequestTimeout)
 	query := url.Values{"since": {formatTime(requested.sinceUnixNanos)}, "until": {formatTime(requested.untilUnixNanos)}}
 	if cursor != "" {
 		query.Set("cursor", cursor)

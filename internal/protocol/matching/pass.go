@@ -75,13 +75,13 @@ func (p *pass) selectSteps() []step {
 	case len(p.causes) == 0:
 		return []step{
 			p.requireOwnStatement, p.selectComparison, p.compareListing, p.readCandidateRecords, p.detectLoss, p.markIntents,
-			p.requireLastPart, p.confirmEpochs, p.reportInexactCount, p.releaseHolds,
+			p.requireLastPart, p.requireCompleteListing, p.confirmEpochs, p.releaseHolds,
 		}
 	case stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING:
 		return []step{
 			p.readLostDecisions, p.beginManualHolds, p.recordDecisions, p.requireOwnStatement, p.selectComparison,
 			p.compareListing, p.readCandidateRecords, p.reopenRecords, p.recordPayments, p.markIntents,
-			p.requireLastPart, p.requireExactCount, p.markRecords, p.confirmEpochs, p.finishComparison,
+			p.requireLastPart, p.requireCompleteListing, p.markRecords, p.confirmEpochs, p.finishComparison,
 		}
 	case stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE:
 		return []step{func(done func(error)) {

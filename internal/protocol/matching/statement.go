@@ -58,6 +58,10 @@ func (s *Statement) getSinceUnixNanos() int64 {
 // period is inclusive.
 type period struct{ sinceUnixNanos, untilUnixNanos int64 }
 
+func (p period) String() string {
+	return formatTime(p.sinceUnixNanos) + " to " + formatTime(p.untilUnixNanos)
+}
+
 func (p period) covers(other period) bool {
 	return p.sinceUnixNanos <= other.sinceUnixNanos && p.untilUnixNanos >= other.untilUnixNanos
 }

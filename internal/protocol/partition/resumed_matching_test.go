@@ -39,7 +39,9 @@ type pagedListing struct {
 	interceptPage func(offset int) *executor.Reply
 	// alterPage, if set, may change a page that is about to be sent.
 	alterPage func(offset int, page map[string]any)
-	callTimes []time.Duration
+	// createPage, if set, replaces the pages of payments.
+	createPage func(query url.Values) map[string]any
+	callTimes  []time.Duration
 	// rowKeys, unless nil, replaces the keys of the partition's rows. Each takes a slow page.
 	rowKeys []string
 	// leaderIndex selects the matcher whose node leads the partition.
@@ -96,6 +98,9 @@ func (l *pagedListing) StartCall(call executor.Call, done func(executor.Reply)) 
 	page := map[string]any{"since": query.Get("since"), "until": query.Get("until"), "payment_count": len(l.payments), "payments": l.payments[min(offset, end):end]}
 	if end < len(l.payments) {
 		page["next_cursor"] = strconv.Itoa(end)
+	}
+	if l.createPage != nil {
+		page = l.createPage(query)
 	}
 	if l.alterPage != nil {
 		l.alterPage(offset, page)
