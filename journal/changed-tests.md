@@ -1134,3 +1134,12 @@ The first three apply only to the [new seeds](combined-seeds.md), and each follo
 | `TestContinuingReturnsLetAnOrdinaryHoldEnd` replaces `TestReturnsOfUnreadPaymentsCostOneMoreReading` | It required the release after two inexact readings, which was the bug. The new gateway lists by period, and has three returns in each reading instead of one. |
 | `TestContinuingReturnsLetAManualHoldEndItsComparison` replaces `TestManualHoldEndsItsComparisonWithTheFirstExactReading` | Stricter: the returns never cease. |
 | `TestSuccessiveReturnsNeitherRepeatAPaymentNorRestartTheListing` counts only first pages of the whole period | A slice has a first page too, and is no restart. |
+
+## A write ends the check of a dependent
+
+These follow [the rule](bugs/other_owner_inherits_dependent_mark.md) that a written dependent stays. No second model has read them yet.
+
+| Change | Reason |
+|---|---|
+| `TestUpdatedDependentWithoutANewOwnerIsDeleted` is replaced by `TestKeptDependentIsDeletedOnceItsHandlerOrItsOwnTimePermits`, and the written case of `TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished` expects the row in the end | **The opposite result for a written row.** That deletion was the bug, since the write can be for a new owner. An unwritten row, and one with its own time, must still go. |
+| `TestAnswerAboutAnOwnerDoesNotDeleteADependentThatWasWrittenSince` and `TestLockedOwnerKeepsAWrittenDependent` are deleted | They ordered the message about an owner, which no longer exists. |

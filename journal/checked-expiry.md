@@ -40,7 +40,7 @@ handler proves nothing if it keeps the owner. So each such table now needs a han
 The record has 16 times, and merges the nearest two. In `TestRowsOfAPayeeThatAlwaysAwaitsAPaymentExpire`, payments take 40 days, and rows are gone at most 10 days after theirs has finished.
 Under a floor, each insertion and removal of an intent or tracked payment reads and writes that record. Without a floor it costs one comparison. Neither cost was timed.
 
-A wrong guess: the owner's time suffices for a dependent. A kept appeal that is closed by the command that pays it is younger than its owner, so a mark takes the present time whenever its row is kept or updated.
+A wrong guess: the owner's time suffices for a dependent. A kept appeal that is closed by the command that pays it is younger than its owner, so a mark takes the present time whenever its row is kept.
 That still missed [a payment just before the owner's deletion](bugs/dependent_deleted_under_payment.md).
 
 ## Effect keys

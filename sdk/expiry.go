@@ -40,7 +40,7 @@ type DependentRow struct {
 	Key    string `quorate:"3,key"`
 	// NeedsCheck offers the row to the expiry handler of its own table first. That handler
 	// can keep it, and is then asked in each pass. It can name no further dependents.
-	// A row that is written after its owner's deletion also stays until the floor has passed that write.
+	// A write ends those checks, since it may be for another owner: delete the row instead, or give its table a time field.
 	NeedsCheck bool `quorate:"4,needs_check"`
 }
 

@@ -345,14 +345,14 @@ func TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished(t *testing.T) {
 		c.deliverAll()
 		c.advanceTime(delay)
 		c.run(script+" delete:b/1:keep emit:b/1:appeal", "b/1")
-		c.advanceTime(2 * rowRetention) // Then only the payment keeps the row.
+		c.advanceTime(2 * rowRetention) // Then only the payment, or the write, keeps the row.
 		c.runPass(1)
 		c.deliverAll()
 		require.True(t, c.hasRow("b/1", "claim"), script)
 		c.reportResult(1, c.listIntents(1, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
 		c.runPass(1)
 		c.deliverAll()
-		require.False(t, c.hasRow("b/1", "claim"), script)
+		require.Equal(t, script == update, c.hasRow("b/1", "claim"), script)
 	}
 }
 

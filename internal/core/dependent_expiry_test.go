@@ -1,8 +1,8 @@
 package core
 
 import (
-	"errors"
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -10,7 +10,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // futureUnixSeconds stays above the floor of raiseFloorAboveWrites.
@@ -131,59 +130,44 @@ func TestVerdictSparesACheckedDependentThatWasWrittenDuringItsRound(t *testing.T
 	require.True(t, c.hasRow("b/1", "claim"))
 }
 
-func TestKnownBugCheckedDependentPrecedesAnotherOwnerThatIsDatedAhead(t *testing.T) {
-	c := newKeptDependentCluster(t, "b/1")
-	c.putRow("a/3", "claim", futureUnixSeconds, "?b/1")
-	c.run(formatDependentWrite("b/1"), "b/1")
-	c.raiseFloorAboveWrites()
-	c.runPass(1)
-	c.deliverAll()
-	require.True(t, c.hasRow("a/3", "claim"))
-	knownbug.ExpectFailure(t, "other_owner_inherits_dependent_mark", func() error {
-		if !c.hasRow("b/1", "claim") {
-			return errors.New("the dependent is deleted, although its new owner is above the floor")
-		}
-		return nil
-	})
-}
-
-func TestUpdatedDependentWithoutANewOwnerIsDeleted(t *testing.T) {
+// The new owner a/3 outlasts the write, because it is dated ahead or its handler keeps it.
+func TestWrittenDependentLastsAsLongAsAnyNewOwner(t *testing.T) {
 	for dependentID, partition := range map[string]group.ID{"a/2": 0, "b/1": 1} {
-		c := newKeptDependentCluster(t, dependentID)
-		c.run(formatDependentWrite(dependentID), dependentID)
-		c.raiseFloorAboveWrites()
-		c.runPass(partition)
-		c.deliverAll()
-		require.False(t, c.hasRow(dependentID, "claim"), dependentID)
-		c.requireNoMarks()
-		c.requireReplayMatches()
+		for _, ownerUnixSeconds := range []int64{futureUnixSeconds, startUnixSeconds} {
+			c := newKeptDependentCluster(t, dependentID)
+			c.putRow("a/3", "claim", ownerUnixSeconds, "?"+dependentID)
+			if ownerUnixSeconds == startUnixSeconds {
+				c.run(fmt.Sprintf("date:a/3:keep:%d", futureUnixSeconds), "a/3")
+			}
+			c.run(formatDependentWrite(dependentID), dependentID)
+			c.raiseFloorAboveWrites()
+			c.runPass(partition)
+			c.deliverAll()
+			require.True(t, c.hasRow("a/3", "claim"))
+			require.True(t, c.hasRow(dependentID, "claim"), "%s with an owner at %d", dependentID, ownerUnixSeconds)
+
+			c.run("delete:a/3:keep", "a/3")
+			c.putRow("a/3", "claim", oldUnixSeconds, "?"+dependentID)
+			c.runPass(0)
+			c.deliverAll()
+			require.False(t, c.hasRow(dependentID, "claim"), dependentID)
+			c.requireNoMarks()
+			c.requireReplayMatches()
+		}
 	}
 }
 
-func TestAnswerAboutAnOwnerDoesNotDeleteADependentThatWasWrittenSince(t *testing.T) {
-	c := newKeptDependentCluster(t, "b/1")
-	c.run(formatDependentWrite("b/1"), "b/1")
-	c.raiseFloorAboveWrites()
-	c.runPass(1)
-	c.deliver(1, 0)
-	c.submit(c.newCommand(fmt.Sprintf("date:a/1:claim:%d", futureUnixSeconds), "a/1"))
-	c.submit(c.newCommand(formatDependentWrite("b/1"), "b/1"))
-	c.raiseFloorAboveWrites()
-	require.True(t, c.hasRow("b/1", "claim"))
-	c.deliverAll()
-	require.True(t, c.hasRow("a/1", "claim"))
-	require.True(t, c.hasRow("b/1", "claim"))
-}
-
-// The question about the owner arrives while the attempt that creates it is undecided.
-func TestLockedOwnerKeepsAWrittenDependent(t *testing.T) {
-	c := newKeptDependentCluster(t, "b/1")
-	c.run(formatDependentWrite("b/1"), "b/1")
-	c.raiseFloorAboveWrites()
-	c.runPass(1)
-	c.submit(c.newCommand(fmt.Sprintf("date:a/1:claim:%d put:b/2:a:1", startUnixSeconds), "a/1", "b/2"))
-	c.deliver(1, 0)
-	c.deliverAll()
-	require.True(t, c.hasRow("a/1", "claim"))
-	require.True(t, c.hasRow("b/1", "claim"))
+func TestKeptDependentIsDeletedOnceItsHandlerOrItsOwnTimePermits(t *testing.T) {
+	for dependentID, partition := range map[string]group.ID{"a/2": 0, "b/1": 1} {
+		for _, script := range []string{"delete:%s:keep", "delete:%s:keep date:%[1]s:claim:" + strconv.FormatInt(startUnixSeconds, 10)} {
+			c := newKeptDependentCluster(t, dependentID)
+			c.run(fmt.Sprintf(script, dependentID), dependentID)
+			c.raiseFloorAboveWrites()
+			c.runPass(partition)
+			c.deliverAll()
+			require.False(t, c.hasRow(dependentID, "claim"), "%s after %s", dependentID, script)
+			c.requireNoMarks()
+			c.requireReplayMatches()
+		}
+	}
 }

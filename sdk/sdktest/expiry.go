@@ -20,15 +20,7 @@ import (
 type expiryState struct {
 	floorUnixSeconds, undatedUnixSeconds int64
 	// keptDependents have lost their owner, and their own handler has kept them.
-	keptDependents []ownedDependent
-}
-
-// ownedDependent is a dependent whose owner has been deleted.
-type ownedDependent struct {
-	sdk.DependentRow
-	owner rowAddress
-	// writtenUnixSeconds is the time of the dependent's last write since then, or 0.
-	writtenUnixSeconds int64
+	keptDependents []sdk.DependentRow
 }
 
 // RaiseExpiryFloor sets the result of Context.GetExpiryFloor, unless that would lower it. It deletes nothing.
@@ -55,10 +47,7 @@ func (h *Harness) ExpireRows() (deletedCount int) {
 		if declared := h.findExpiry(address); declared != nil && declared.TimeField != "" && h.getRowTime(address) < h.expiry.floorUnixSeconds {
 			if decision := h.offerRow(address); !decision.Keep {
 				delete(h.rows, address)
-				for _, dependent := range decision.Dependents {
-					dependents = slices.DeleteFunc(dependents, func(kept ownedDependent) bool { return kept.DependentRow == dependent })
-					dependents = append(dependents, ownedDependent{DependentRow: dependent, owner: address})
-				}
+				dependents = append(dependents, decision.Dependents...)
 			}
 		}
 	}
@@ -72,23 +61,14 @@ func (h *Harness) isExpiredKey(entityType, businessKey string) bool {
 	return isDated && h.expiry.floorUnixSeconds != 0 && endUnixSeconds < h.expiry.floorUnixSeconds && slices.Contains(h.program.ExpiringKeyTypes, entityType)
 }
 
-// recordWrite precedes each write of a row. A deletion ends its mark.
-func (s *expiryState) recordWrite(address rowAddress, isDeletion bool, now time.Time) {
-	index := slices.IndexFunc(s.keptDependents, func(kept ownedDependent) bool { return address == rowAddress{kept.Entity, kept.Table, kept.Key} })
-	if index >= 0 && isDeletion {
-		s.keptDependents = slices.Delete(s.keptDependents, index, index+1)
-	} else if index >= 0 {
-		s.keptDependents[index].writtenUnixSeconds = now.Unix()
-	}
+// recordWrite precedes each write of a row, which then stays until an owner names it again.
+func (s *expiryState) recordWrite(address rowAddress) {
+	s.keptDependents = slices.DeleteFunc(s.keptDependents, func(kept sdk.DependentRow) bool { return address == rowAddress{kept.Entity, kept.Table, kept.Key} })
 }
 
-func (h *Harness) tryDeleteDependent(dependent ownedDependent) bool {
+func (h *Harness) tryDeleteDependent(dependent sdk.DependentRow) bool {
 	address := rowAddress{dependent.Entity, dependent.Table, dependent.Key}
 	if _, found := h.rows[address]; found && dependent.NeedsCheck {
-		_, hasNewOwner := h.rows[dependent.owner]
-		if written := dependent.writtenUnixSeconds; written >= h.expiry.floorUnixSeconds || written != 0 && hasNewOwner {
-			return false
-		}
 		decision := h.offerRow(address)
 		if decision.Keep {
 			return false

@@ -161,7 +161,7 @@ func (t *transaction) Log(message string) { t.harness.t.Log(message) }
 func (t *transaction) commit() {
 	t.commitCallees()
 	for address, value := range t.writes {
-		t.harness.expiry.recordWrite(address, value == nil, t.harness.now)
+		t.harness.expiry.recordWrite(address)
 		if value == nil {
 			delete(t.harness.rows, address)
 		} else {

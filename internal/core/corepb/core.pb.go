@@ -1236,7 +1236,6 @@ type ChannelMessage struct {
 	//	*ChannelMessage_JobReport
 	//	*ChannelMessage_ExpiryRound
 	//	*ChannelMessage_ExpiryVerdict
-	//	*ChannelMessage_ExpiryOwnerCheck
 	Body isChannelMessage_Body `protobuf_oneof:"body"`
 	// The version of the reference tables that is active on the sender.
 	ReferenceVersion uint64 `protobuf:"varint,82,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
@@ -1380,15 +1379,6 @@ func (x *ChannelMessage) GetExpiryVerdict() *ExpiryVerdict {
 	return nil
 }
 
-func (x *ChannelMessage) GetExpiryOwnerCheck() *ExpiryOwnerCheck {
-	if x != nil {
-		if x, ok := x.Body.(*ChannelMessage_ExpiryOwnerCheck); ok {
-			return x.ExpiryOwnerCheck
-		}
-	}
-	return nil
-}
-
 func (x *ChannelMessage) GetReferenceVersion() uint64 {
 	if x != nil {
 		return x.ReferenceVersion
@@ -1449,10 +1439,6 @@ type ChannelMessage_ExpiryVerdict struct {
 	ExpiryVerdict *ExpiryVerdict `protobuf:"bytes,232,opt,name=expiry_verdict,json=expiryVerdict,proto3,oneof"`
 }
 
-type ChannelMessage_ExpiryOwnerCheck struct {
-	ExpiryOwnerCheck *ExpiryOwnerCheck `protobuf:"bytes,233,opt,name=expiry_owner_check,json=expiryOwnerCheck,proto3,oneof"`
-}
-
 func (*ChannelMessage_Prepare) isChannelMessage_Body() {}
 
 func (*ChannelMessage_Outcome) isChannelMessage_Body() {}
@@ -1474,8 +1460,6 @@ func (*ChannelMessage_JobReport) isChannelMessage_Body() {}
 func (*ChannelMessage_ExpiryRound) isChannelMessage_Body() {}
 
 func (*ChannelMessage_ExpiryVerdict) isChannelMessage_Body() {}
-
-func (*ChannelMessage_ExpiryOwnerCheck) isChannelMessage_Body() {}
 
 // ReferenceUpdate takes the reference tables from the previous version to version.
 type ReferenceUpdate struct {
@@ -3640,19 +3624,14 @@ type DependentMark struct {
 	Row   *wire.DependentRow     `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
 	// Unique on the row's partition. In a message, 0 stands for a row that has no mark.
 	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	// The time of the owner, the floor at its deletion or, of a checked dependent, the last time at which it was kept or written.
+	// The time of the owner, the floor at its deletion or, of a checked dependent, the last time at which it was kept.
 	UnixSeconds int64 `protobuf:"zigzag64,3,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	// The owner has been deleted.
 	IsDue bool `protobuf:"varint,4,opt,name=is_due,json=isDue,proto3" json:"is_due,omitempty"`
 	// Only stored: the rounds whose verdict has not arrived.
-	RoundCount uint32 `protobuf:"varint,5,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
-	// Of a checked dependent: the row key of the last owner that was deleted, and the writes of the row since it was marked.
-	OwnerKey   []byte `protobuf:"bytes,6,opt,name=owner_key,json=ownerKey,proto3" json:"owner_key,omitempty"`
-	WriteCount uint64 `protobuf:"varint,7,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
-	// Only stored: the time of the last write, or 0 if there was none, or if an owner has been deleted that named the row after it.
-	WrittenUnixSeconds int64 `protobuf:"zigzag64,8,opt,name=written_unix_seconds,json=writtenUnixSeconds,proto3" json:"written_unix_seconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	RoundCount    uint32 `protobuf:"varint,5,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DependentMark) Reset() {
@@ -3716,27 +3695,6 @@ func (x *DependentMark) GetIsDue() bool {
 func (x *DependentMark) GetRoundCount() uint32 {
 	if x != nil {
 		return x.RoundCount
-	}
-	return 0
-}
-
-func (x *DependentMark) GetOwnerKey() []byte {
-	if x != nil {
-		return x.OwnerKey
-	}
-	return nil
-}
-
-func (x *DependentMark) GetWriteCount() uint64 {
-	if x != nil {
-		return x.WriteCount
-	}
-	return 0
-}
-
-func (x *DependentMark) GetWrittenUnixSeconds() int64 {
-	if x != nil {
-		return x.WrittenUnixSeconds
 	}
 	return 0
 }
@@ -3943,67 +3901,6 @@ func (x *ExpiryVerdict) GetMarks() []*DependentMark {
 	return nil
 }
 
-// ExpiryOwnerCheck asks which of the marks' owner keys have no row. Its answer has only those marks.
-type ExpiryOwnerCheck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Floor         *ExpiryFloor           `protobuf:"bytes,1,opt,name=floor,proto3" json:"floor,omitempty"`
-	Marks         []*DependentMark       `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
-	IsAnswer      bool                   `protobuf:"varint,3,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExpiryOwnerCheck) Reset() {
-	*x = ExpiryOwnerCheck{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExpiryOwnerCheck) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExpiryOwnerCheck) ProtoMessage() {}
-
-func (x *ExpiryOwnerCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExpiryOwnerCheck.ProtoReflect.Descriptor instead.
-func (*ExpiryOwnerCheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *ExpiryOwnerCheck) GetFloor() *ExpiryFloor {
-	if x != nil {
-		return x.Floor
-	}
-	return nil
-}
-
-func (x *ExpiryOwnerCheck) GetMarks() []*DependentMark {
-	if x != nil {
-		return x.Marks
-	}
-	return nil
-}
-
-func (x *ExpiryOwnerCheck) GetIsAnswer() bool {
-	if x != nil {
-		return x.IsAnswer
-	}
-	return false
-}
-
 // AwaitedTimes counts the unfinished intents and tracked payments of an entity by Intent.awaited_unix_seconds. From protocol 5.
 type AwaitedTimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4016,7 +3913,7 @@ type AwaitedTimes struct {
 
 func (x *AwaitedTimes) Reset() {
 	*x = AwaitedTimes{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4028,7 +3925,7 @@ func (x *AwaitedTimes) String() string {
 func (*AwaitedTimes) ProtoMessage() {}
 
 func (x *AwaitedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4041,7 +3938,7 @@ func (x *AwaitedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedTimes.ProtoReflect.Descriptor instead.
 func (*AwaitedTimes) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AwaitedTimes) GetUnixSeconds() []int64 {
@@ -4069,7 +3966,7 @@ type ExpiredDependents struct {
 
 func (x *ExpiredDependents) Reset() {
 	*x = ExpiredDependents{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +3978,7 @@ func (x *ExpiredDependents) String() string {
 func (*ExpiredDependents) ProtoMessage() {}
 
 func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +3991,7 @@ func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredDependents.ProtoReflect.Descriptor instead.
 func (*ExpiredDependents) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExpiredDependents) GetFloor() *ExpiryFloor {
@@ -4132,7 +4029,7 @@ type ExpiryState struct {
 
 func (x *ExpiryState) Reset() {
 	*x = ExpiryState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +4041,7 @@ func (x *ExpiryState) String() string {
 func (*ExpiryState) ProtoMessage() {}
 
 func (x *ExpiryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +4054,7 @@ func (x *ExpiryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryState.ProtoReflect.Descriptor instead.
 func (*ExpiryState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExpiryState) GetStatus() *wire.ExpiryStatus {
@@ -4225,7 +4122,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4134,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4147,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -4266,7 +4163,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4175,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4188,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -4332,7 +4229,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4241,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4254,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -4421,7 +4318,7 @@ type EndedTerm struct {
 
 func (x *EndedTerm) Reset() {
 	*x = EndedTerm{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4330,7 @@ func (x *EndedTerm) String() string {
 func (*EndedTerm) ProtoMessage() {}
 
 func (x *EndedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4343,7 @@ func (x *EndedTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
 func (*EndedTerm) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EndedTerm) GetEpoch() uint64 {
@@ -4486,7 +4383,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4395,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4408,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -4565,7 +4462,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4577,7 +4474,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4590,7 +4487,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -4639,7 +4536,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4651,7 +4548,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4664,7 +4561,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Waiter) GetHome() uint32 {
@@ -4739,7 +4636,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +4648,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +4661,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -4850,7 +4747,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4862,7 +4759,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4875,7 +4772,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -4936,7 +4833,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4948,7 +4845,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4961,7 +4858,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -5124,7 +5021,7 @@ type SegmentRequest struct {
 
 func (x *SegmentRequest) Reset() {
 	*x = SegmentRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5136,7 +5033,7 @@ func (x *SegmentRequest) String() string {
 func (*SegmentRequest) ProtoMessage() {}
 
 func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5149,7 +5046,7 @@ func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRequest.ProtoReflect.Descriptor instead.
 func (*SegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SegmentRequest) GetEpoch() uint64 {
@@ -5193,7 +5090,7 @@ type SegmentReply struct {
 
 func (x *SegmentReply) Reset() {
 	*x = SegmentReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5205,7 +5102,7 @@ func (x *SegmentReply) String() string {
 func (*SegmentReply) ProtoMessage() {}
 
 func (x *SegmentReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5218,7 +5115,7 @@ func (x *SegmentReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReply.ProtoReflect.Descriptor instead.
 func (*SegmentReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SegmentReply) GetEpoch() uint64 {
@@ -5256,7 +5153,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5268,7 +5165,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5281,7 +5178,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ArchiveRequest) GetEpoch() uint64 {
@@ -5321,7 +5218,7 @@ type EpochAge struct {
 
 func (x *EpochAge) Reset() {
 	*x = EpochAge{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5333,7 +5230,7 @@ func (x *EpochAge) String() string {
 func (*EpochAge) ProtoMessage() {}
 
 func (x *EpochAge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5346,7 +5243,7 @@ func (x *EpochAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochAge.ProtoReflect.Descriptor instead.
 func (*EpochAge) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EpochAge) GetEpoch() uint64 {
@@ -5395,7 +5292,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5407,7 +5304,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5317,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -5453,7 +5350,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5465,7 +5362,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5478,7 +5375,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -5536,7 +5433,7 @@ type TimeFloor struct {
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5548,7 +5445,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5561,7 +5458,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TimeFloor) GetTerm() uint64 {
@@ -5597,7 +5494,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5609,7 +5506,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5622,7 +5519,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -5656,7 +5553,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5668,7 +5565,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5681,7 +5578,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -5703,7 +5600,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5715,7 +5612,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5728,7 +5625,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -5764,7 +5661,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[58]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5776,7 +5673,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[58]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5789,7 +5686,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -5909,7 +5806,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"epoch_ends\x18\xe6\x01 \x01(\fR\tepochEnds\x12!\n" +
 	"\fsender_index\x18\x0e \x01(\x04R\vsenderIndex\x12,\n" +
 	"\x12sender_root_prefix\x18\x0f \x01(\x06R\x10senderRootPrefix\x12:\n" +
-	"\x19decided_reference_version\x18\x1d \x01(\x04R\x17decidedReferenceVersion\"\xfd\x06\n" +
+	"\x19decided_reference_version\x18\x1d \x01(\x04R\x17decidedReferenceVersion\"\xa9\x06\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
@@ -5922,8 +5819,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"job_report\x18\xf1\x01 \x01(\v2\x1a.quorate.core.v1.JobReportH\x00R\tjobReport\x12B\n" +
 	"\fexpiry_round\x18\xe7\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryRoundH\x00R\vexpiryRound\x12H\n" +
-	"\x0eexpiry_verdict\x18\xe8\x01 \x01(\v2\x1e.quorate.core.v1.ExpiryVerdictH\x00R\rexpiryVerdict\x12R\n" +
-	"\x12expiry_owner_check\x18\xe9\x01 \x01(\v2!.quorate.core.v1.ExpiryOwnerCheckH\x00R\x10expiryOwnerCheck\x12+\n" +
+	"\x0eexpiry_verdict\x18\xe8\x01 \x01(\v2\x1e.quorate.core.v1.ExpiryVerdictH\x00R\rexpiryVerdict\x12+\n" +
 	"\x11reference_version\x18R \x01(\x04R\x10referenceVersionB\x06\n" +
 	"\x04body\"\xad\x02\n" +
 	"\x0fReferenceUpdate\x12\x18\n" +
@@ -6131,18 +6027,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12%\n" +
-	"\x0eexpiring_names\x18\x03 \x03(\tR\rexpiringNames\"\x9e\x02\n" +
+	"\x0eexpiring_names\x18\x03 \x03(\tR\rexpiringNames\"\xae\x01\n" +
 	"\rDependentMark\x12*\n" +
 	"\x03row\x18\x01 \x01(\v2\x18.quorate.v1.DependentRowR\x03row\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12!\n" +
 	"\funix_seconds\x18\x03 \x01(\x12R\vunixSeconds\x12\x15\n" +
 	"\x06is_due\x18\x04 \x01(\bR\x05isDue\x12\x1f\n" +
 	"\vround_count\x18\x05 \x01(\rR\n" +
-	"roundCount\x12\x1b\n" +
-	"\towner_key\x18\x06 \x01(\fR\bownerKey\x12\x1f\n" +
-	"\vwrite_count\x18\a \x01(\x04R\n" +
-	"writeCount\x120\n" +
-	"\x14written_unix_seconds\x18\b \x01(\x12R\x12writtenUnixSeconds\"h\n" +
+	"roundCount\"h\n" +
 	"\rExpiringOwner\x12\x17\n" +
 	"\arow_key\x18\x01 \x01(\fR\x06rowKey\x12>\n" +
 	"\n" +
@@ -6159,11 +6051,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"retryCount\"y\n" +
 	"\rExpiryVerdict\x122\n" +
 	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x124\n" +
-	"\x05marks\x18\x02 \x03(\v2\x1e.quorate.core.v1.DependentMarkR\x05marks\"\x99\x01\n" +
-	"\x10ExpiryOwnerCheck\x122\n" +
-	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x124\n" +
-	"\x05marks\x18\x02 \x03(\v2\x1e.quorate.core.v1.DependentMarkR\x05marks\x12\x1b\n" +
-	"\tis_answer\x18\x03 \x01(\bR\bisAnswer\"I\n" +
+	"\x05marks\x18\x02 \x03(\v2\x1e.quorate.core.v1.DependentMarkR\x05marks\"I\n" +
 	"\fAwaitedTimes\x12!\n" +
 	"\funix_seconds\x18\x01 \x03(\x12R\vunixSeconds\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"u\n" +
@@ -6350,7 +6238,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),          // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),            // 1: quorate.core.v1.OutcomeStatus
@@ -6389,76 +6277,75 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*ExpiringOwner)(nil),         // 34: quorate.core.v1.ExpiringOwner
 	(*ExpiryRound)(nil),           // 35: quorate.core.v1.ExpiryRound
 	(*ExpiryVerdict)(nil),         // 36: quorate.core.v1.ExpiryVerdict
-	(*ExpiryOwnerCheck)(nil),      // 37: quorate.core.v1.ExpiryOwnerCheck
-	(*AwaitedTimes)(nil),          // 38: quorate.core.v1.AwaitedTimes
-	(*ExpiredDependents)(nil),     // 39: quorate.core.v1.ExpiredDependents
-	(*ExpiryState)(nil),           // 40: quorate.core.v1.ExpiryState
-	(*FullScrubStep)(nil),         // 41: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),             // 42: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                 // 43: quorate.core.v1.Epoch
-	(*EndedTerm)(nil),             // 44: quorate.core.v1.EndedTerm
-	(*DedupRecord)(nil),           // 45: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                  // 46: quorate.core.v1.Hold
-	(*Waiter)(nil),                // 47: quorate.core.v1.Waiter
-	(*Channel)(nil),               // 48: quorate.core.v1.Channel
-	(*StoredMessage)(nil),         // 49: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),           // 50: quorate.core.v1.PeerMessage
-	(*SegmentRequest)(nil),        // 51: quorate.core.v1.SegmentRequest
-	(*SegmentReply)(nil),          // 52: quorate.core.v1.SegmentReply
-	(*ArchiveRequest)(nil),        // 53: quorate.core.v1.ArchiveRequest
-	(*EpochAge)(nil),              // 54: quorate.core.v1.EpochAge
-	(*ReadSet)(nil),               // 55: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),      // 56: quorate.core.v1.ReadCheckRequest
-	(*TimeFloor)(nil),             // 57: quorate.core.v1.TimeFloor
-	(*ReadCheckReply)(nil),        // 58: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),      // 59: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),        // 60: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),          // 61: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),          // 62: quorate.v1.Command
-	(*wire.Query)(nil),            // 63: quorate.v1.Query
-	(*wire.EffectResult)(nil),     // 64: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil),  // 65: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),      // 66: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),   // 67: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),      // 68: quorate.v1.ScopeChange
-	(*wire.PaymentReport)(nil),    // 69: quorate.v1.PaymentReport
-	(*JobCancellations)(nil),      // 70: quorate.core.v1.JobCancellations
-	(*JobDirective)(nil),          // 71: quorate.core.v1.JobDirective
-	(*JobReport)(nil),             // 72: quorate.core.v1.JobReport
-	(*wire.SendFailure)(nil),      // 73: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),      // 74: quorate.v1.CausePeriod
-	(*JobControl)(nil),            // 75: quorate.core.v1.JobControl
-	(*JobVisit)(nil),              // 76: quorate.core.v1.JobVisit
-	(*wire.IndexInputs)(nil),      // 77: quorate.v1.IndexInputs
-	(*wire.Rejection)(nil),        // 78: quorate.v1.Rejection
-	(*wire.Intent)(nil),           // 79: quorate.v1.Intent
-	(*wire.MissingIndexScan)(nil), // 80: quorate.v1.MissingIndexScan
-	(*wire.SendQueueState)(nil),   // 81: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),     // 82: quorate.v1.ArchiveState
-	(*wire.IndexStatus)(nil),      // 83: quorate.v1.IndexStatus
-	(*wire.DependentRow)(nil),     // 84: quorate.v1.DependentRow
-	(*wire.ExpiryStatus)(nil),     // 85: quorate.v1.ExpiryStatus
-	(*wire.Receipt)(nil),          // 86: quorate.v1.Receipt
+	(*AwaitedTimes)(nil),          // 37: quorate.core.v1.AwaitedTimes
+	(*ExpiredDependents)(nil),     // 38: quorate.core.v1.ExpiredDependents
+	(*ExpiryState)(nil),           // 39: quorate.core.v1.ExpiryState
+	(*FullScrubStep)(nil),         // 40: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),             // 41: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                 // 42: quorate.core.v1.Epoch
+	(*EndedTerm)(nil),             // 43: quorate.core.v1.EndedTerm
+	(*DedupRecord)(nil),           // 44: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                  // 45: quorate.core.v1.Hold
+	(*Waiter)(nil),                // 46: quorate.core.v1.Waiter
+	(*Channel)(nil),               // 47: quorate.core.v1.Channel
+	(*StoredMessage)(nil),         // 48: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),           // 49: quorate.core.v1.PeerMessage
+	(*SegmentRequest)(nil),        // 50: quorate.core.v1.SegmentRequest
+	(*SegmentReply)(nil),          // 51: quorate.core.v1.SegmentReply
+	(*ArchiveRequest)(nil),        // 52: quorate.core.v1.ArchiveRequest
+	(*EpochAge)(nil),              // 53: quorate.core.v1.EpochAge
+	(*ReadSet)(nil),               // 54: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),      // 55: quorate.core.v1.ReadCheckRequest
+	(*TimeFloor)(nil),             // 56: quorate.core.v1.TimeFloor
+	(*ReadCheckReply)(nil),        // 57: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),      // 58: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),        // 59: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),          // 60: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),          // 61: quorate.v1.Command
+	(*wire.Query)(nil),            // 62: quorate.v1.Query
+	(*wire.EffectResult)(nil),     // 63: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil),  // 64: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),      // 65: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),   // 66: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),      // 67: quorate.v1.ScopeChange
+	(*wire.PaymentReport)(nil),    // 68: quorate.v1.PaymentReport
+	(*JobCancellations)(nil),      // 69: quorate.core.v1.JobCancellations
+	(*JobDirective)(nil),          // 70: quorate.core.v1.JobDirective
+	(*JobReport)(nil),             // 71: quorate.core.v1.JobReport
+	(*wire.SendFailure)(nil),      // 72: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),      // 73: quorate.v1.CausePeriod
+	(*JobControl)(nil),            // 74: quorate.core.v1.JobControl
+	(*JobVisit)(nil),              // 75: quorate.core.v1.JobVisit
+	(*wire.IndexInputs)(nil),      // 76: quorate.v1.IndexInputs
+	(*wire.Rejection)(nil),        // 77: quorate.v1.Rejection
+	(*wire.Intent)(nil),           // 78: quorate.v1.Intent
+	(*wire.MissingIndexScan)(nil), // 79: quorate.v1.MissingIndexScan
+	(*wire.SendQueueState)(nil),   // 80: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),     // 81: quorate.v1.ArchiveState
+	(*wire.IndexStatus)(nil),      // 82: quorate.v1.IndexStatus
+	(*wire.DependentRow)(nil),     // 83: quorate.v1.DependentRow
+	(*wire.ExpiryStatus)(nil),     // 84: quorate.v1.ExpiryStatus
+	(*wire.Receipt)(nil),          // 85: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,   // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	62,  // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	63,  // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	61,  // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	62,  // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,   // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	64,  // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	65,  // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	66,  // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	67,  // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	63,  // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	64,  // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	65,  // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	66,  // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,   // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	68,  // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	67,  // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,   // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,   // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	41,  // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	40,  // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
 	28,  // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
 	29,  // 14: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
 	30,  // 15: quorate.core.v1.Item.index_step:type_name -> quorate.core.v1.IndexStep
-	69,  // 16: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
-	70,  // 17: quorate.core.v1.Item.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	68,  // 16: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
+	69,  // 17: quorate.core.v1.Item.job_cancellations:type_name -> quorate.core.v1.JobCancellations
 	17,  // 18: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
 	8,   // 19: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
 	8,   // 20: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
@@ -6468,89 +6355,86 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	11,  // 24: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
 	0,   // 25: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
 	22,  // 26: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
-	39,  // 27: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
-	71,  // 28: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
-	72,  // 29: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
+	38,  // 27: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
+	70,  // 28: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
+	71,  // 29: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
 	35,  // 30: quorate.core.v1.ChannelMessage.expiry_round:type_name -> quorate.core.v1.ExpiryRound
 	36,  // 31: quorate.core.v1.ChannelMessage.expiry_verdict:type_name -> quorate.core.v1.ExpiryVerdict
-	37,  // 32: quorate.core.v1.ChannelMessage.expiry_owner_check:type_name -> quorate.core.v1.ExpiryOwnerCheck
-	18,  // 33: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	62,  // 34: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	73,  // 35: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12,  // 36: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	14,  // 37: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	74,  // 38: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	75,  // 39: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
-	76,  // 40: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
-	62,  // 41: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	17,  // 42: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	17,  // 43: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	16,  // 44: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12,  // 45: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	15,  // 46: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	32,  // 47: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
-	77,  // 48: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
-	18,  // 49: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,   // 50: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	17,  // 51: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	78,  // 52: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	18,  // 53: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	79,  // 54: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	16,  // 55: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12,  // 56: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	20,  // 57: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	80,  // 58: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
-	81,  // 59: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	82,  // 60: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	25,  // 61: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	26,  // 62: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	24,  // 63: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	23,  // 64: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	22,  // 65: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	22,  // 66: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	40,  // 67: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
-	70,  // 68: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
-	13,  // 69: quorate.core.v1.Metadata.send_waits:type_name -> quorate.core.v1.SendWait
-	83,  // 70: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
-	84,  // 71: quorate.core.v1.DependentMark.row:type_name -> quorate.v1.DependentRow
-	33,  // 72: quorate.core.v1.ExpiringOwner.dependents:type_name -> quorate.core.v1.DependentMark
-	32,  // 73: quorate.core.v1.ExpiryRound.floor:type_name -> quorate.core.v1.ExpiryFloor
-	34,  // 74: quorate.core.v1.ExpiryRound.owners:type_name -> quorate.core.v1.ExpiringOwner
-	32,  // 75: quorate.core.v1.ExpiryVerdict.floor:type_name -> quorate.core.v1.ExpiryFloor
-	33,  // 76: quorate.core.v1.ExpiryVerdict.marks:type_name -> quorate.core.v1.DependentMark
-	32,  // 77: quorate.core.v1.ExpiryOwnerCheck.floor:type_name -> quorate.core.v1.ExpiryFloor
-	33,  // 78: quorate.core.v1.ExpiryOwnerCheck.marks:type_name -> quorate.core.v1.DependentMark
-	32,  // 79: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
-	84,  // 80: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
-	85,  // 81: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
-	86,  // 82: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	78,  // 83: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	14,  // 84: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10,  // 85: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,   // 86: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,   // 87: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,   // 88: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,   // 89: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,   // 90: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	61,  // 91: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	59,  // 92: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	60,  // 93: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	56,  // 94: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	58,  // 95: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	54,  // 96: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	57,  // 97: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	53,  // 98: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	51,  // 99: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
-	52,  // 100: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
-	5,   // 101: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
-	5,   // 102: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
-	17,  // 103: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	55,  // 104: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	18,  // 32: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	61,  // 33: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	72,  // 34: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12,  // 35: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	14,  // 36: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	73,  // 37: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	74,  // 38: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
+	75,  // 39: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
+	61,  // 40: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	17,  // 41: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	17,  // 42: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	16,  // 43: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12,  // 44: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	15,  // 45: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	32,  // 46: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
+	76,  // 47: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
+	18,  // 48: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,   // 49: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	17,  // 50: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	77,  // 51: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	18,  // 52: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	78,  // 53: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	16,  // 54: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12,  // 55: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	20,  // 56: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	79,  // 57: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
+	80,  // 58: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	81,  // 59: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	25,  // 60: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	26,  // 61: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	24,  // 62: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	23,  // 63: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	22,  // 64: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	22,  // 65: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	39,  // 66: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
+	69,  // 67: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	13,  // 68: quorate.core.v1.Metadata.send_waits:type_name -> quorate.core.v1.SendWait
+	82,  // 69: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
+	83,  // 70: quorate.core.v1.DependentMark.row:type_name -> quorate.v1.DependentRow
+	33,  // 71: quorate.core.v1.ExpiringOwner.dependents:type_name -> quorate.core.v1.DependentMark
+	32,  // 72: quorate.core.v1.ExpiryRound.floor:type_name -> quorate.core.v1.ExpiryFloor
+	34,  // 73: quorate.core.v1.ExpiryRound.owners:type_name -> quorate.core.v1.ExpiringOwner
+	32,  // 74: quorate.core.v1.ExpiryVerdict.floor:type_name -> quorate.core.v1.ExpiryFloor
+	33,  // 75: quorate.core.v1.ExpiryVerdict.marks:type_name -> quorate.core.v1.DependentMark
+	32,  // 76: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
+	83,  // 77: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
+	84,  // 78: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
+	85,  // 79: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	77,  // 80: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	14,  // 81: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10,  // 82: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,   // 83: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,   // 84: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,   // 85: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,   // 86: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,   // 87: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	60,  // 88: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	58,  // 89: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	59,  // 90: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	55,  // 91: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	57,  // 92: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	53,  // 93: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	56,  // 94: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	52,  // 95: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	50,  // 96: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	51,  // 97: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	5,   // 98: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	5,   // 99: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	17,  // 100: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	54,  // 101: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	102, // [102:102] is the sub-list for method output_type
+	102, // [102:102] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -6591,7 +6475,6 @@ func file_internal_core_corepb_core_proto_init() {
 		(*ChannelMessage_JobReport)(nil),
 		(*ChannelMessage_ExpiryRound)(nil),
 		(*ChannelMessage_ExpiryVerdict)(nil),
-		(*ChannelMessage_ExpiryOwnerCheck)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -6599,7 +6482,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   59,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
@@ -34,9 +33,6 @@ type deletion struct {
 	// rounds are those that the step begins, one for each route.
 	rounds       []*corepb.ExpiryRound
 	consumedFuel uint64
-	// ownerChecks has the marks about which to ask each partition. isOwnerCheckAnswered is true while an answer is applied.
-	ownerChecks          map[group.ID][]*corepb.DependentMark
-	isOwnerCheckAnswered bool
 	// hasDeletedDatedDependent is true if a row that the step has found may be gone. Otherwise none is read again.
 	hasDeletedDatedDependent bool
 	// These are the memory of one run.
@@ -179,7 +175,7 @@ func (d *deletion) deleteOwner(owner *corepb.ExpiringOwner) {
 	d.deleteRow(owner.RowKey)
 	for _, mark := range owner.Dependents {
 		if d.base.Locator.IsLocal(mark.Row.Entity) {
-			d.deleteOrMark(mark.Row, owner.RowKey)
+			d.deleteOrMark(mark.Row)
 		}
 	}
 }
@@ -191,15 +187,11 @@ func (d *deletion) tryDeleteDependent(mark *corepb.DependentMark) bool {
 	if stored == nil {
 		return true
 	}
-	if !d.canExpireTable(row) || d.isBudgetSpent() || d.isInUse(row.Entity, mark.UnixSeconds) ||
-		d.isWrittenAboveFloor(mark) || row.NeedsCheck && !d.hasFuel() {
+	if !d.canExpireTable(row) || d.isBudgetSpent() || d.isInUse(row.Entity, mark.UnixSeconds) || row.NeedsCheck && !d.hasFuel() {
 		return false
 	}
 	if row.NeedsCheck && !d.checkDependent(key, stored) {
 		d.renewMark(mark)
-		return false
-	}
-	if !d.checkOwner(mark) {
 		return false
 	}
 	d.deleteDependent(key)

@@ -2,8 +2,8 @@ package expiry
 
 // A dependent's key may have a new row as soon as its owner is gone. So a dependent that is not deleted in its owner's
 // entry has a mark from before that entry, which stands for the row as it was then. A write of the row removes the mark, and
-// only a marked row is deleted. The mark of a checked dependent survives a write, since its handler judges the present row
-// (owner_check.go).
+// only a marked row is deleted. That also holds for a checked dependent: an update and a new row of another owner can be the
+// same write, and that owner names its dependents only when it expires.
 
 import (
 	"slices"
@@ -25,8 +25,11 @@ func makeDependentKey(expiry *corepb.ExpiryState, kind byte, rowKey []byte) []by
 
 // readMark returns nil if the row under rowKey has none.
 func (s *Sweeper) readMark(expiry *corepb.ExpiryState, rowKey []byte) *corepb.DependentMark {
+	if expiry.MarkCount == 0 {
+		return nil
+	}
 	mark := &corepb.DependentMark{}
-	if expiry.MarkCount == 0 || !s.base.Store.ReadRecord(makeDependentKey(expiry, markKind, rowKey), mark) {
+	if !s.base.Store.ReadRecord(makeDependentKey(expiry, markKind, rowKey), mark) {
 		return nil
 	}
 	return mark
@@ -40,18 +43,8 @@ func (s *Sweeper) removeMark(expiry *corepb.ExpiryState, rowKey []byte) {
 // InvalidateMark precedes each write of a row.
 func (s *Sweeper) InvalidateMark(write *corepb.Row) {
 	for _, expiry := range s.base.Metadata.Expiries {
-		if expiry.MarkCount == 0 {
-			continue
-		}
-		switch mark := s.readMark(expiry, write.Key); {
-		case mark == nil:
-		case len(write.Value) == 0 || !mark.Row.GetNeedsCheck():
+		if s.readMark(expiry, write.Key) != nil {
 			s.removeMark(expiry, write.Key)
-		default:
-			s.renewMark(mark)
-			mark.WriteCount, mark.WrittenUnixSeconds = mark.WriteCount+1, mark.UnixSeconds
-			// The value of write may be in the buffer of WriteRecord.
-			s.base.Store.Set(makeDependentKey(expiry, markKind, write.Key), wire.Marshal(mark))
 		}
 	}
 }
@@ -63,10 +56,7 @@ func (s *Sweeper) renewMark(mark *corepb.DependentMark) {
 
 // setMarkDue follows the deletion of the owner. A run may have paid for the dependent without accessing its older owner,
 // so the mark takes the time of the floor, which every intent until now awaits.
-func (d *deletion) setMarkDue(mark *corepb.DependentMark, ownerKey []byte) {
-	if mark.Row.NeedsCheck {
-		mark.OwnerKey = ownerKey
-	}
+func (d *deletion) setMarkDue(mark *corepb.DependentMark) {
 	mark.IsDue, mark.UnixSeconds = true, max(mark.UnixSeconds, d.expiry.Status.FloorUnixNanos/state.NanosPerSecond)
 }
 
@@ -80,8 +70,6 @@ func (d *deletion) markRow(named *corepb.DependentMark) *corepb.DependentMark {
 	mark.Row.NeedsCheck, mark.UnixSeconds = mark.Row.NeedsCheck || named.Row.NeedsCheck, max(mark.UnixSeconds, named.UnixSeconds)
 	if mark.IsDue = mark.IsDue || named.IsDue; !named.IsDue {
 		mark.RoundCount++
-	} else if len(named.OwnerKey) > 0 {
-		mark.OwnerKey, mark.WrittenUnixSeconds = named.OwnerKey, 0
 	}
 	d.storeMark(mark)
 	return mark
@@ -92,9 +80,9 @@ func (d *deletion) storeMark(mark *corepb.DependentMark) {
 }
 
 // deleteOrMark takes a local dependent in the entry that deletes its owner, and reports whether it is gone.
-func (d *deletion) deleteOrMark(row *wire.DependentRow, ownerKey []byte) bool {
+func (d *deletion) deleteOrMark(row *wire.DependentRow) bool {
 	mark := &corepb.DependentMark{Row: row}
-	if d.setMarkDue(mark, ownerKey); d.tryDeleteDependent(mark) {
+	if d.setMarkDue(mark); d.tryDeleteDependent(mark) {
 		return true
 	}
 	d.markRow(mark)

@@ -114,5 +114,5 @@ func (s *Sweeper) applyDependents(message *corepb.ExpiredDependents) {
 
 // adoptUnmarked takes a dependent of protocol 4 under protocol 5. Its key may have a newer row by now, so that stays unless a handler judges it.
 func (d *deletion) adoptUnmarked(row *wire.DependentRow) (isFinished bool) {
-	return !row.NeedsCheck || d.deleteOrMark(row, nil)
+	return !row.NeedsCheck || d.deleteOrMark(row)
 }

@@ -24,7 +24,7 @@ const maxRoundRetryCount = 3
 
 // ApplyMessage reports whether message is one of expiry, and has then applied it.
 func (s *Sweeper) ApplyMessage(message *corepb.ChannelMessage) bool {
-	if budget := &s.base.Entry.Budget; message.GetExpiryRound() != nil || message.GetExpiryVerdict() != nil || message.GetExpiryOwnerCheck() != nil {
+	if budget := &s.base.Entry.Budget; message.GetExpiryRound() != nil || message.GetExpiryVerdict() != nil {
 		defer func(class state.WorkClass) { budget.Class = class }(budget.Class)
 		budget.Class = state.WorkMessages
 	}
@@ -35,8 +35,6 @@ func (s *Sweeper) ApplyMessage(message *corepb.ChannelMessage) bool {
 		s.beginMessage(round.Floor).finishRound(round)
 	case message.GetExpiryVerdict() != nil:
 		s.beginMessage(message.GetExpiryVerdict().Floor).applyVerdict(message.GetExpiryVerdict())
-	case message.GetExpiryOwnerCheck() != nil:
-		s.beginMessage(message.GetExpiryOwnerCheck().Floor).applyOwnerCheck(message.GetExpiryOwnerCheck())
 	case message.GetExpiredDependents() != nil:
 		s.applyDependents(message.GetExpiredDependents())
 	default:
@@ -66,9 +64,8 @@ func (d *deletion) addToRound(owner *corepb.ExpiringOwner, remotePartitions []ui
 	d.rounds[index].Owners = append(d.rounds[index].Owners, owner)
 }
 
-// sendMessages begins the rounds and owner checks of a step.
+// sendMessages begins the rounds of a step.
 func (d *deletion) sendMessages() {
-	d.sendOwnerChecks()
 	for _, round := range d.rounds {
 		d.forwardRound(round)
 	}
@@ -84,8 +81,7 @@ func (d *deletion) markDependents(round *corepb.ExpiryRound) {
 	for _, owner := range round.Owners {
 		for _, mark := range owner.Dependents {
 			if round.RetryCount == 0 && d.base.Locator.IsLocal(mark.Row.Entity) && d.base.Store.Get(makeRowKey(mark.Row)) != nil {
-				stored := d.markRow(mark.CloneVT())
-				mark.Serial, mark.WriteCount = stored.Serial, stored.WriteCount
+				mark.Serial = d.markRow(mark.CloneVT()).Serial
 			}
 		}
 	}
@@ -109,7 +105,7 @@ func (d *deletion) finishRound(round *corepb.ExpiryRound) {
 		isDeleted := mayDelete && d.tryDeleteMarkedOwner(owner)
 		for _, mark := range owner.Dependents {
 			if partition := d.base.Locator.GetPartition(mark.Row.Entity); mark.Serial != 0 {
-				mark.IsDue, mark.OwnerKey = isDeleted, owner.RowKey
+				mark.IsDue = isDeleted
 				marksByPartition[partition] = append(marksByPartition[partition], mark)
 			}
 		}
@@ -151,9 +147,7 @@ func (d *deletion) applyVerdict(verdict *corepb.ExpiryVerdict) {
 			continue
 		}
 		if named.IsDue {
-			if d.setMarkDue(mark, named.OwnerKey); mark.WriteCount == named.WriteCount {
-				mark.WrittenUnixSeconds = 0
-			}
+			d.setMarkDue(mark)
 		}
 		switch mark.RoundCount--; {
 		case named.IsDue && d.tryDeleteDependent(mark): // The deletion has removed the mark.
@@ -164,5 +158,4 @@ func (d *deletion) applyVerdict(verdict *corepb.ExpiryVerdict) {
 		}
 	}
 	d.commitDeletions()
-	d.sendOwnerChecks()
 }
