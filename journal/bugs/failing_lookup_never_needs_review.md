@@ -6,7 +6,7 @@
 
 **Cause.** Every failure was taken for an outage.
 
-**Fix.** After `LookupAfter`, a failed look-up alternates with three of a key that no payment has. Four failures around three answers mean a review, from protocol 5.
+**Fix.** After `LookupAfter`, a failed look-up alternates with three of [another key](partial_outage_causes_reviews.md). Four failures around three answers mean a review, from protocol 5.
 A plain deadline was rejected, since a long outage would send every payment to review. The answers for other payments were rejected as evidence, since a partition may have no other.
 
 **Cost.** One more call for each overdue payment in an outage. A gateway that fails at random causes a needless review in at most 1 of 128 polls, and only of a payment that is already overdue.

@@ -64,6 +64,8 @@ type Outbox interface {
 	SweepDuePayments(gateway string, headCursor, cursor []byte, maxCount int) (dueKeys []string, nextCursor []byte)
 	// FindDuePayment returns a payment that the caller then owns, or nil after a fault of the host.
 	FindDuePayment(gateway, dueKey string) *wire.TrackedPayment
+	// ScanPayments visits the tracked payments from firstKey on, in the order of their keys, until visit returns false.
+	ScanPayments(gateway, firstKey string, visit func(*wire.TrackedPayment) bool)
 	// HasPaymentEvent reports whether an event has named the tracked payment of a pending intent, or the host has a fault.
 	HasPaymentEvent(gateway, key string) bool
 	// ProposePaymentReport commits report, unless leadership ends.

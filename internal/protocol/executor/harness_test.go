@@ -265,8 +265,10 @@ type testPartition struct {
 	lastResult *wire.EffectResult
 	// duePayments are the keys of accepted payments, each until its report.
 	duePayments []string
-	reports     []*wire.PaymentReport
-	leader      *testLeader
+	// waitingPayments are the keys of those that are not due.
+	waitingPayments []string
+	reports         []*wire.PaymentReport
+	leader          *testLeader
 }
 
 // addPartition returns a partition with intentCount intents and no leader.
@@ -449,6 +451,15 @@ func (l *testLeader) SweepDuePayments(_ string, _, cursor []byte, maxCount int) 
 		return nil, cursor
 	}
 	return dueKeys, []byte(dueKeys[len(dueKeys)-1])
+}
+
+func (l *testLeader) ScanPayments(gateway, firstKey string, visit func(*wire.TrackedPayment) bool) {
+	for _, key := range slices.Sorted(slices.Values(slices.Concat(l.view.duePayments, l.view.waitingPayments))) {
+		payment := l.FindDuePayment(gateway, key)
+		if payment.DueUnixNanos = 1; key >= firstKey && !visit(payment) {
+			return
+		}
+	}
 }
 
 func (*testLeader) HasPaymentEvent(_, _ string) bool { return false }

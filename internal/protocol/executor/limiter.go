@@ -64,6 +64,7 @@ type limiter struct {
 	predecessorCalls reportedCalls
 	// isDraining ends the granting of permits for good.
 	isDraining atomic.Bool
+	recentKeys recentKeys
 
 	mutex           sync.Mutex
 	nodeCount       int

@@ -9,7 +9,7 @@ package executor
 // The first look-up after an event precedes all others, and no failures pause it: each event costs one call and one report.
 //
 // A failure does not show whether the gateway is down or cannot answer for this key, and no other payment may be due. So the look-ups
-// of an overdue payment alternate with control look-ups of a key that no payment has. The first call that breaks the pattern ends that.
+// of an overdue payment alternate with control look-ups of another key (control_keys.go). The first call that breaks the pattern ends that.
 //
 // A body is in memory only from just before its look-up. Each of the two queues has as many bytes as a window's guarantee, and
 // one more body. They are not taken from the window, where one large body would keep all intents out during an outage of look-ups.
@@ -34,8 +34,6 @@ const (
 	maxSweepCount, maxSweptPollCount = 256, 16_384
 	// controlLookupCount answers between the failures of one key rule out a gateway that fails at random, in 127 of 128 polls or more.
 	controlLookupCount = 3
-	// controlKey has the form of an idempotency key, for a hash of zeros.
-	controlKey = "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa"
 )
 
 var stepPollPayment = probe.NewStep("executor.poll_payment")
@@ -52,6 +50,8 @@ type poll struct {
 	// While failure is set, it is the report of the payment's last look-up, and the next call is a control look-up.
 	failure              *wire.PaymentReport
 	answeredControlCount int
+	// controlKey is empty until the first control look-up.
+	controlKey string
 }
 
 func (p *poll) hasExpired(now time.Duration) bool { return p.expiryTime != 0 && now >= p.expiryTime }
@@ -83,6 +83,8 @@ type paymentPoller struct {
 	inFlightCount, maxInFlightCount int
 	cursor                          []byte
 	nextLoadTime                    time.Duration
+	// controlCursor is the first key that selectControlKey reads next.
+	controlCursor string
 }
 
 func newPaymentPoller(e *Executor, target *limiter) *paymentPoller {
@@ -216,7 +218,10 @@ func (p *paymentPoller) startLookup(queue *pollQueue, begun *poll) {
 	p.inFlightCount++
 	timeout, subject := time.Duration(gateway.RequestTimeout), &begun.subject
 	if begun.failure != nil {
-		subject = &delivery{key: controlKey, isTracked: true}
+		if begun.controlKey == "" {
+			begun.controlKey = p.selectControlKey(subject.key)
+		}
+		subject = &delivery{key: begun.controlKey, isTracked: true}
 	}
 	call := Call{
 		Gateway: gateway, Scope: e.dispatcher.config.Client.GetScope(gateway), IsLookup: true, Key: subject.key,
@@ -259,6 +264,8 @@ func (p *paymentPoller) finishLookup(begun *poll, result *verdict, startTime ins
 		p.resumeTime = e.now.elapsed + maxTrialInterval
 	}
 	if report = begun.selectFinalReport(report, result.signal == signalThrottled); report != nil {
+		p.limiter.recentKeys.recordLookup(begun.subject.key, report.Outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED,
+			report.FailsAlone || report.IsAnswered && begun.isOverdue)
 		p.proposeReport(begun, report)
 	} else {
 		begun.subject.body, p.waiting.polls = nil, append(p.waiting.polls, begun)

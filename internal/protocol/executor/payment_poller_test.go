@@ -15,7 +15,6 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // addDuePayments returns a led partition with paymentCount accepted payments that are due.
@@ -186,27 +185,46 @@ func TestOverdueLookupFailsAloneOnlyWhileAnotherKeyIsAnswered(t *testing.T) {
 	}
 }
 
-// The gateway finds no record for an unknown key, and cannot read the record of any known one.
-func TestKnownBugPartialOutageCausesReviews(t *testing.T) {
-	c := newTestCluster(t, 1, 1, nil)
-	c.interceptCall = func(call executor.Call) *executor.Reply {
-		if strings.HasPrefix(call.Key, "overdue") {
-			return &executor.Reply{Status: http.StatusInternalServerError}
+// The gateway finds no record for an unknown key, and cannot read that of any key with "overdue" or "unreadable".
+func TestOverdueLookupFailsAloneOnlyIfAnotherPaymentIsFound(t *testing.T) {
+	batch := make([]string, 40)
+	for index := range batch {
+		batch[index] = fmt.Sprint("overdue", index)
+	}
+	for name, test := range map[string]struct {
+		// dueKeys has those of each partition. waitingKeys belong to the last one.
+		dueKeys     [][]string
+		waitingKeys []string
+		failsAlone  bool
+	}{
+		"all payments":                       {[][]string{batch}, nil, false},
+		"all payments, one of which is due":  {[][]string{{"overdue"}}, []string{"unreadable"}, false},
+		"all payments, one a partition":      {[][]string{{"unreadable"}, {"overdue"}}, nil, false},
+		"a batch beside a waiting payment":   {[][]string{batch[:10]}, []string{"readable"}, true},
+		"a batch beside another partition's": {[][]string{{"readable"}, batch}, nil, true},
+		"each after the review of the last":  {[][]string{{"overdue0"}, {"overdue1"}}, nil, true},
+	} {
+		c := newTestCluster(t, 1, len(test.dueKeys), nil)
+		c.interceptCall = func(call executor.Call) *executor.Reply {
+			if strings.HasPrefix(call.Key, "overdue") || call.Key == "unreadable" {
+				return &executor.Reply{Status: http.StatusInternalServerError}
+			} else if call.Key == "readable" {
+				return makeLookupReply(call.Key, call.Key, "accepted")
+			}
+			return nil
 		}
-		return nil
-	}
-	p := c.addDuePayments(40)
-	for index := range p.duePayments {
-		p.duePayments[index] = fmt.Sprint("overdue", index)
-	}
-	c.RunFor(time.Minute)
-	require.Len(t, p.reports, 40)
-	knownbug.ExpectFailure(t, "partial_outage_causes_reviews", func() error {
-		for _, report := range p.reports {
-			if report.FailsAlone {
-				return fmt.Errorf("key %s fails alone, although the look-ups of all payments fail", report.Key)
+		for index, dueKeys := range test.dueKeys {
+			p := c.addPartition(index)
+			p.state.Payments, p.duePayments = &wire.PaymentCounts{TrackedCount: uint64(len(dueKeys))}, slices.Clone(dueKeys)
+			if index == len(test.dueKeys)-1 {
+				p.waitingPayments = test.waitingKeys
+			}
+			p.electLeader(c.nodes[0])
+			c.RunFor(time.Minute)
+			require.Len(t, p.reports, len(dueKeys), name)
+			for _, report := range p.reports {
+				require.Equal(t, test.failsAlone && strings.HasPrefix(report.Key, "overdue"), report.FailsAlone, "%s: %s", name, report.Key)
 			}
 		}
-		return nil
-	})
+	}
 }

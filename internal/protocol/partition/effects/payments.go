@@ -22,6 +22,11 @@ func (d *Driver) FindDuePayment(gateway, dueKey string) *wire.TrackedPayment {
 	return d.GetMachine().GetPayments().FindDuePayment(gateway, dueKey)
 }
 
+// ScanPayments implements executor.Outbox.
+func (d *Driver) ScanPayments(gateway, firstKey string, visit func(*wire.TrackedPayment) bool) {
+	d.GetMachine().GetPayments().ScanPayments(gateway, firstKey, visit)
+}
+
 // HasPaymentEvent implements executor.Outbox. The events of a lost payment with the key say nothing about its resend.
 func (d *Driver) HasPaymentEvent(gateway, key string) bool {
 	payment := d.GetMachine().GetPayments().FindPayment(gateway, key)
