@@ -76,7 +76,19 @@ func (m *segmentMemory) renewReservation(r *segmentReservation, now time.Duratio
 	for _, earlier := range m.queue[:index] {
 		usedBytes += earlier.byteCount
 	}
+	return r.fitsBeside(usedBytes)
+}
+
+func (r *segmentReservation) fitsBeside(usedBytes int) bool {
 	return usedBytes == 0 || usedBytes+r.byteCount <= maxSegmentMemoryBytes
+}
+
+// countBudgetBytes is 0 for a small write. Those never wait, so they could keep the budget from ever being empty.
+func countBudgetBytes(byteCount int) int {
+	if byteCount <= maxUnreservedBytes {
+		return 0
+	}
+	return byteCount
 }
 
 // reserveWrite returns the bytes that endWrite must release, or 0 if r has to wait for onGranted, which must not block.
@@ -90,20 +102,21 @@ func (m *segmentMemory) reserveWrite(r *segmentReservation, now time.Duration, o
 	}
 	segment, byteCount = r.segment, max(r.byteCount, 1)
 	m.removeReservation(r)
-	m.writingBytes += byteCount
+	m.writingBytes += countBudgetBytes(byteCount)
 	return segment, byteCount
 }
 
 func (m *segmentMemory) endWrite(byteCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.writingBytes -= byteCount
+	m.writingBytes -= countBudgetBytes(byteCount)
 	usedBytes := m.writingBytes
 	for _, r := range m.queue {
-		if usedBytes += r.byteCount; r.onGranted != nil && usedBytes <= maxSegmentMemoryBytes {
+		if r.onGranted != nil && r.fitsBeside(usedBytes) {
 			r.onGranted()
 			r.onGranted = nil
 		}
+		usedBytes += r.byteCount
 	}
 }
 

@@ -24,3 +24,17 @@ func TestOnlySmallSegmentsAreWrittenBesideOneAboveTheBudget(t *testing.T) {
 	require.True(t, isGranted)
 	require.Equal(t, waiting.byteCount, reserveWrite(waiting))
 }
+
+func TestSmallWritesDoNotStarveASegmentAboveTheBudget(t *testing.T) {
+	var memory segmentMemory
+	_, mediumBytes := memory.reserveWrite(&segmentReservation{byteCount: maxUnreservedBytes + 1}, 0, nil)
+	memory.reserveWrite(&segmentReservation{byteCount: maxUnreservedBytes}, 0, nil)
+	large, isGranted := &segmentReservation{byteCount: 2 * maxSegmentMemoryBytes}, false
+	_, byteCount := memory.reserveWrite(large, 0, func() { isGranted = true })
+	require.Zero(t, byteCount)
+
+	memory.endWrite(mediumBytes)
+	_, byteCount = memory.reserveWrite(large, 0, nil)
+	require.Equal(t, large.byteCount, byteCount)
+	require.True(t, isGranted)
+}
