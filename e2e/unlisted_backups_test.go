@@ -17,12 +17,11 @@ import (
 
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
-// startClusterWithoutListing returns a cluster that may not list its backups, and has a copy of their key file.
-func startClusterWithoutListing(t *testing.T, backups config.BlobStore) *localcluster.Cluster {
+// startClusterWithoutListing returns a cluster that may not list its backups, and encrypts them with keyFile.
+func startClusterWithoutListing(t *testing.T, backups config.BlobStore, keyFile string) *localcluster.Cluster {
 	bucketURL, serverAddress, _ := strings.Cut(backups.URL, "?endpoint=http://")
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: serverAddress})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -33,8 +32,6 @@ func startClusterWithoutListing(t *testing.T, backups config.BlobStore) *localcl
 		}
 	}))
 	t.Cleanup(server.Close)
-	keyFile := filepath.Join(t.TempDir(), "backup-keys")
-	copyKeyFile(t, backups.KeyFile, keyFile)
 	backups.URL, backups.KeyFile = bucketURL+"?endpoint="+server.URL, keyFile
 	return startLocalCluster(t, localcluster.Options{NodeCount: 1, PartitionCount: 1, ConfigureNode: func(node *config.Node) {
 		node.Backup = config.Backup{BlobStore: backups, Interval: config.Duration(2 * time.Hour)}
@@ -44,7 +41,10 @@ func startClusterWithoutListing(t *testing.T, backups config.BlobStore) *localcl
 func TestNodeThatMayNotListWritesNoBackupUnderARetiredKey(t *testing.T) {
 	t.Parallel()
 	backups := blobtest.NewS3(t)
-	cluster := startClusterWithoutListing(t, backups)
+	nodeKeyFile, oldKeyFile := filepath.Join(t.TempDir(), "backup-keys"), filepath.Join(t.TempDir(), "backup-keys")
+	copyKeyFile(t, backups.KeyFile, nodeKeyFile)
+	copyKeyFile(t, backups.KeyFile, oldKeyFile)
+	cluster := startClusterWithoutListing(t, backups, nodeKeyFile)
 	runWithCredentials := func(arguments ...string) error {
 		command := newCommand(t, arguments...)
 		command.Env = append(command.Environ(), "AWS_ACCESS_KEY_ID="+backups.AccessKeyID, "AWS_SECRET_ACCESS_KEY="+backups.SecretAccessKey)
@@ -58,14 +58,25 @@ func TestNodeThatMayNotListWritesNoBackupUnderARetiredKey(t *testing.T) {
 	verify := []string{"backup", "verify", "--url", backups.URL, "--key-file", backups.KeyFile, "--work-dir", t.TempDir()}
 	runCommand(t, 0, create...)
 	runCommand(t, 0, "archive", "add-key", backups.KeyFile)
+	require.ErrorContains(t, runWithCredentials(rekey...), "copy the key file to every node")
+	copyKeyFile(t, backups.KeyFile, nodeKeyFile)
+	runCommand(t, 0, create...)
 	require.NoError(t, runWithCredentials(rekey...))
 	keepFirstKey(t, backups.KeyFile)
+
+	copyKeyFile(t, oldKeyFile, nodeKeyFile)
+	require.ErrorContains(t, runWithCredentials(create...), "expected the current key file")
+	require.NoError(t, runWithCredentials(verify...))
+	copyKeyFile(t, backups.KeyFile, nodeKeyFile)
+	runCommand(t, 0, create...)
 	require.NoError(t, runWithCredentials(verify...))
 
-	knownbug.ExpectFailure(t, "unlisted_writer_uses_retired_key", func() error {
-		_ = runWithCredentials(create...) // A refusal is correct.
-		return runWithCredentials(verify...)
-	})
-	require.NoError(t, runWithCredentials(append(rekey, "--use-retired-keys")...))
+	// The flag overrides the check, and a backup under the retired key can still be recovered.
+	runCommand(t, 0, "archive", "add-key", backups.KeyFile)
+	require.NoError(t, runWithCredentials(append(rekey, "--cluster-is-gone")...))
+	keepFirstKey(t, backups.KeyFile)
+	runCommand(t, 0, create...)
+	require.Error(t, runWithCredentials(verify...))
+	require.NoError(t, runWithCredentials(append(rekey, "--use-retired-keys", "--cluster-is-gone")...))
 	require.NoError(t, runWithCredentials(verify...))
 }

@@ -198,6 +198,7 @@ type archiveRekeyCommand struct {
 	archiveSourceFlags
 	UseRetiredKeys bool   `help:"Also rewrite objects that a late write has left under a deleted key. Whoever has that key could have forged them."`
 	BackupKeys     string `type:"existingfile" placeholder:"FILE" help:"The key file with which backups in the archive's location are written; by default that of the config."`
+	ClusterIsGone  bool   `help:"Retire the older keys although nodes that may not list their backups have written the last one with such a key."`
 }
 
 func (c *archiveRekeyCommand) Run(ctx context.Context) error {
@@ -211,7 +212,7 @@ func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 			}
 		}
 		if len(c.Archive) == 1 && findForeignKind(ctx, locations[0].Store) == kindArchive {
-			return rekeyBackupsBesideArchive(ctx, locations[0])
+			return c.rekeyBackupsBesideArchive(ctx, locations[0])
 		}
 		if err := requireAllLocations(ctx, store); err != nil {
 			return err
@@ -230,7 +231,7 @@ func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 			err = requireAllLocations(ctx, store) // One that began to join meanwhile may have copies under an older key.
 		}
 		for index := 0; index < len(locations) && err == nil; index++ {
-			if err = checkBackups(ctx, locations[index].Store); err == nil {
+			if err = c.checkBackups(ctx, locations[index].Store); err == nil {
 				err = locations[index].Store.SaveRetiredKeys(ctx)
 			}
 		}
@@ -248,10 +249,10 @@ func requireAllLocations(ctx context.Context, store *quorumstore.Store) error {
 	return store.RequireNoJoin(ctx)
 }
 
-func rekeyBackupsBesideArchive(ctx context.Context, location quorumstore.Location) error {
+func (c *archiveRekeyCommand) rekeyBackupsBesideArchive(ctx context.Context, location quorumstore.Location) error {
 	err := location.Store.RequireCurrentKeyUnder(ctx, export.RetiredKeyPrefix)
 	if err == nil {
-		err = cmp.Or(rekeyLocations(ctx, []quorumstore.Location{location}), checkBackups(ctx, location.Store))
+		err = cmp.Or(rekeyLocations(ctx, []quorumstore.Location{location}), c.checkBackups(ctx, location.Store))
 	}
 	if err != nil {
 		return err
@@ -357,18 +358,26 @@ func findForeignKind(ctx context.Context, store *blobstore.Store) objectKind {
 	return kindNone
 }
 
-func checkBackups(ctx context.Context, store *blobstore.Store) error {
+func (c *archiveRekeyCommand) checkBackups(ctx context.Context, store *blobstore.Store) error {
 	if findForeignKind(ctx, store) == kindBackups {
 		return nil
 	}
 	names, _, err := backup.ListNames(ctx, store)
+	var backups []*backup.Listed
 	for index := 0; index < len(names) && err == nil; index++ {
-		var manifest *backup.Manifest
-		if manifest, err = backup.ReadManifest(ctx, store, names[index]); err == nil {
-			err = manifest.CheckParts(ctx, store)
+		listed := &backup.Listed{Name: names[index]}
+		if listed.Manifest, err = backup.ReadManifest(ctx, store, listed.Name); err == nil {
+			backups, err = append(backups, listed), listed.Manifest.CheckParts(ctx, store)
 		}
 	}
-	return err
+	if err != nil || c.ClusterIsGone {
+		return err
+	}
+	keyIDs, err := store.ListKeyIDs()
+	if err != nil {
+		return err
+	}
+	return backup.RequireWriterKey(backups, keyIDs[0])
 }
 
 type archiveRepairCommand struct{ archiveSourceFlags }

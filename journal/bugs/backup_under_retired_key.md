@@ -8,6 +8,6 @@
 
 **Fix.** Each write first lists the retired keys. A rekey beside an archive stores them under `backups/retired-keys/`: in the archive's own directory, they would make its other locations look rolled back.
 
-**Cost.** Two listings for each part. They share a timeout of 2.5 s: without it, a slow listing outlasted the 10 s of the step that writes the manifest (`TestSlowListingDoesNotTimeOutTheWriteOfABackup`). A node that [may not list](unlisted_writer_uses_retired_key.md) still writes under the old key.
+**Cost.** Two listings for each part. They share a timeout of 2.5 s: without it, a slow listing outlasted the 10 s of the step that writes the manifest (`TestSlowListingDoesNotTimeOutTheWriteOfABackup`). A node that [may not list](unlisted_writer_uses_retired_key.md) needs another check.
 
 **Test.** `TestNoBackupIsWrittenUnderARetiredKey` (e2e).

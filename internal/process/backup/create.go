@@ -299,7 +299,7 @@ func (c *creation) retryStep(ctx context.Context, attempt func() error) error {
 	return err
 }
 
-func (c *creation) sealExport(ctx context.Context, g *groupExport) error {
+func (c *creation) fetchCommitPosition(ctx context.Context, g *groupExport) (position *backuppb.Position, _ error) {
 	leaderFirst := slices.Clone(g.candidates)
 	slices.Reverse(leaderFirst)
 	err := c.retryStep(ctx, func() error {
@@ -308,14 +308,18 @@ func (c *creation) sealExport(ctx context.Context, g *groupExport) error {
 			c.renewLeases(ctx)
 			response, err := c.sendStep(ctx, node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_GET_COMMIT_POSITION, Group: g.Group})
 			if err == nil {
-				g.End = response.Position
+				position = response.Position
 				return nil
 			}
 			failures = append(failures, err)
 		}
 		return errors.Join(failures...)
 	})
-	if err == nil {
+	return position, err
+}
+
+func (c *creation) sealExport(ctx context.Context, g *groupExport) (err error) {
+	if g.End, err = c.fetchCommitPosition(ctx, g); err == nil {
 		_, err = c.sendStep(ctx, g.node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_SEAL, Group: g.Group, Position: g.End})
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
@@ -47,6 +48,8 @@ type nodeDestination struct {
 	// hasListingFailed accompanies isUnlisted unless the permission is missing.
 	isUnlisted, hasListingFailed atomic.Bool
 	limitByNode                  map[uint32]*rateLimit
+	// keyFiles has the key IDs of each node that may write.
+	keyFiles [][]string
 }
 
 func (d *nodeDestination) listAnsweringNodes() []uint32 {
@@ -79,10 +82,31 @@ func (d *nodeDestination) prepareManifest(ctx context.Context) error {
 		g.lastSnapshot = d.lastChain.Snapshots[index]
 	}
 	chainAge := time.Duration(d.manifest.CutUnixNanos - d.lastChain.FirstCutUnixNanos)
-	if names := d.lastChain.BackupNames; isChainListed && !d.IsFull && chainAge < d.schedule.GetFullInterval() && len(names) < maxChainLength {
-		d.manifest.Version, d.manifest.ParentName = incrementalFormatVersion, names[len(names)-1]
+	names := d.lastChain.BackupNames
+	if !isChainListed || d.IsFull || chainAge >= d.schedule.GetFullInterval() || len(names) >= maxChainLength {
+		return nil
 	}
+	if d.isUnlisted.Load() {
+		if mayBeOutdated, err := d.mayChainBeOutdated(ctx); mayBeOutdated || err != nil {
+			return err
+		}
+	}
+	d.manifest.Version, d.manifest.ParentName = incrementalFormatVersion, names[len(names)-1]
 	return nil
+}
+
+// mayChainBeOutdated reports whether a group has begun an epoch since the last backup. The disks may then be old ones,
+// whose chain a prune has deleted. It asks the leaders, since EpochIDs is optional and can lag.
+func (d *nodeDestination) mayChainBeOutdated(ctx context.Context) (bool, error) {
+	var hasNewEpoch atomic.Bool
+	err := runForEach(ctx, d.Concurrency, d.groups, func(ctx context.Context, g *groupExport) error {
+		position, err := d.fetchCommitPosition(ctx, g)
+		if recovery.GetEpochID(position.GetTerm()) != recovery.GetEpochID(g.lastSnapshot.Term) {
+			hasNewEpoch.Store(true)
+		}
+		return describeGroupError(group.ID(g.Group), err)
+	})
+	return hasNewEpoch.Load(), err
 }
 
 // hasLaterEpoch reports whether a partition has begun an epoch since the last backup.
@@ -109,17 +133,18 @@ func (d *nodeDestination) findLastChain(ctx context.Context) (isBackupRunning bo
 	for index, response := range responses {
 		var schedule config.Backup
 		if failures[index] != nil || json.Unmarshal(response.GetSchedule(), &schedule) != nil {
+			responses[index] = nil
 			continue
 		}
-		if d.writerNode == 0 {
-			d.writerNode, d.schedule, d.manifest.Schedule = nodes[index], schedule, response.Schedule
+		if d.manifest.Schedule == nil {
+			d.schedule, d.manifest.Schedule = schedule, response.Schedule
 		}
 		isBackupRunning = isBackupRunning || response.IsBackupRunning
 		if chain := response.Chain; d.canContinue(chain) && chain.LastCutUnixNanos > d.lastChain.GetLastCutUnixNanos() {
 			d.lastChain = chain
 		}
 	}
-	if d.writerNode == 0 {
+	if failures = append(failures, d.selectWriters(nodes, responses)); d.writerNode == 0 {
 		return false, errors.Join(append([]error{errors.New("no node can write a backup")}, failures...)...)
 	}
 	return isBackupRunning, nil
@@ -226,10 +251,13 @@ func (d *nodeDestination) storeManifest(ctx context.Context, manifest *Manifest)
 	if err != nil {
 		return fmt.Errorf("node n%d does not see what all nodes have written to %s: %w", d.writerNode, d.schedule.URL, err)
 	}
+	chain := &backuppb.Chain{ClusterId: d.clusterID, FirstCutUnixNanos: manifest.CutUnixNanos, LastCutUnixNanos: manifest.CutUnixNanos}
+	if d.isUnlisted.Load() {
+		manifest.WriterKeyIds, chain.KeyIds = summarizeKeyFiles(d.keyFiles, d.lastChain.GetKeyIds())
+	}
 	if err := d.writeObject(ctx, manifestPrefix+manifest.Name, wire.Marshal(manifest.Manifest)); err != nil {
 		return d.FailedNodes.recordResult(ctx, d.writerNode, err)
 	}
-	chain := &backuppb.Chain{ClusterId: d.clusterID, FirstCutUnixNanos: manifest.CutUnixNanos, LastCutUnixNanos: manifest.CutUnixNanos}
 	if manifest.ParentName != "" {
 		chain.FirstCutUnixNanos, chain.BackupNames = d.lastChain.FirstCutUnixNanos, d.lastChain.BackupNames
 	}

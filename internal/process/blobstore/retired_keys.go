@@ -70,6 +70,15 @@ func (s *Store) AddRetiredKeysUnder(ctx context.Context, prefix string) (*Store,
 	return &Store{s.backend, func() ([]Key, error) { return keys, nil }, s.limits}, err
 }
 
+// ListKeyIDs returns the IDs of the key file, beginning with the key that encrypts.
+func (s *Store) ListKeyIDs() (keyIDs []string, _ error) {
+	keys, err := s.keys()
+	for _, key := range keys {
+		keyIDs = append(keyIDs, key.GetID().String())
+	}
+	return keyIDs, err
+}
+
 // RequireCurrentKey returns ErrOutdatedKeyFile if the store keeps the first key as a retired one.
 func (s *Store) RequireCurrentKey(ctx context.Context) error {
 	return s.RequireCurrentKeyUnder(ctx, RetiredKeyPrefix)

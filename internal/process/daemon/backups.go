@@ -40,7 +40,10 @@ func (i *instance) openBackups() (_ *nodeBackups, closeBackups func(), _ error) 
 		cancel()
 		return nil, nil, err
 	}
-	location := &export.Location{Store: backup.CurrentKeyStore{Store: store}, Schedule: i.config.Backup, RunTask: func(task func(context.Context)) { go task(ctx) }}
+	location := &export.Location{
+		Store: backup.CurrentKeyStore{Store: store}, Schedule: i.config.Backup, ListKeyIDs: store.ListKeyIDs,
+		RunTask: func(task func(context.Context)) { go task(ctx) },
+	}
 	return &nodeBackups{location: location}, func() {
 		cancel()
 		store.Close()

@@ -301,8 +301,10 @@ type ExportResponse struct {
 	LacksChanges bool `protobuf:"varint,13,opt,name=lacks_changes,json=lacksChanges,proto3" json:"lacks_changes,omitempty"`
 	// After STEP_GET_CHAIN: the node is writing another backup.
 	IsBackupRunning bool `protobuf:"varint,14,opt,name=is_backup_running,json=isBackupRunning,proto3" json:"is_backup_running,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// After STEP_GET_CHAIN: the IDs of the node's key file, in its order. Older releases send none.
+	KeyIds        []string `protobuf:"bytes,15,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
@@ -433,6 +435,13 @@ func (x *ExportResponse) GetIsBackupRunning() bool {
 	return false
 }
 
+func (x *ExportResponse) GetKeyIds() []string {
+	if x != nil {
+		return x.KeyIds
+	}
+	return nil
+}
+
 // StoredPart describes one object of a backup.
 type StoredPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -521,8 +530,10 @@ type Chain struct {
 	FirstCutUnixNanos int64    `protobuf:"varint,3,opt,name=first_cut_unix_nanos,json=firstCutUnixNanos,proto3" json:"first_cut_unix_nanos,omitempty"`
 	LastCutUnixNanos  int64    `protobuf:"varint,4,opt,name=last_cut_unix_nanos,json=lastCutUnixNanos,proto3" json:"last_cut_unix_nanos,omitempty"`
 	// The snapshots of the last backup, in the order of Manifest.groups.
-	Snapshots     []*Position `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	LocationUrl   string      `protobuf:"bytes,6,opt,name=location_url,json=locationUrl,proto3" json:"location_url,omitempty"`
+	Snapshots   []*Position `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	LocationUrl string      `protobuf:"bytes,6,opt,name=location_url,json=locationUrl,proto3" json:"location_url,omitempty"`
+	// Only if the nodes may not list: the last key with which all of them encrypted, and then the keys that it has replaced.
+	KeyIds        []string `protobuf:"bytes,7,rep,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +608,13 @@ func (x *Chain) GetLocationUrl() string {
 		return x.LocationUrl
 	}
 	return ""
+}
+
+func (x *Chain) GetKeyIds() []string {
+	if x != nil {
+		return x.KeyIds
+	}
+	return nil
 }
 
 // Position describes a group after one log entry.
@@ -933,7 +951,9 @@ type Manifest struct {
 	// A config.Backup as JSON, if the nodes have written the backup.
 	Schedule []byte `protobuf:"bytes,8,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// The same for any backup of a cluster whose nodes have a schedule, wherever they write. Older releases record none.
-	NodeSchedule  []byte `protobuf:"bytes,9,opt,name=node_schedule,json=nodeSchedule,proto3" json:"node_schedule,omitempty"`
+	NodeSchedule []byte `protobuf:"bytes,9,opt,name=node_schedule,json=nodeSchedule,proto3" json:"node_schedule,omitempty"`
+	// Only if the nodes could not list: each key with which one of them encrypts. A rekey must not retire those.
+	WriterKeyIds  []string `protobuf:"bytes,10,rep,name=writer_key_ids,json=writerKeyIds,proto3" json:"writer_key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1047,13 @@ func (x *Manifest) GetSchedule() []byte {
 func (x *Manifest) GetNodeSchedule() []byte {
 	if x != nil {
 		return x.NodeSchedule
+	}
+	return nil
+}
+
+func (x *Manifest) GetWriterKeyIds() []string {
+	if x != nil {
+		return x.WriterKeyIds
 	}
 	return nil
 }
@@ -1171,7 +1198,7 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x11STEP_WRITE_OBJECT\x10\v\x12\x12\n" +
 	"\x0eSTEP_GET_CHAIN\x10\f\x12\x12\n" +
 	"\x0eSTEP_SET_CHAIN\x10\r\x12\x15\n" +
-	"\x11STEP_LIST_OBJECTS\x10\x0e\"\xd4\x04\n" +
+	"\x11STEP_LIST_OBJECTS\x10\x0e\"\xed\x04\n" +
 	"\x0eExportResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.quorate.backup.v1.PositionR\bposition\x12.\n" +
@@ -1187,7 +1214,8 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\tis_listed\x18\v \x01(\bR\bisListed\x12!\n" +
 	"\fobject_names\x18\f \x03(\tR\vobjectNames\x12#\n" +
 	"\rlacks_changes\x18\r \x01(\bR\flacksChanges\x12*\n" +
-	"\x11is_backup_running\x18\x0e \x01(\bR\x0fisBackupRunningB\x0f\n" +
+	"\x11is_backup_running\x18\x0e \x01(\bR\x0fisBackupRunning\x12\x17\n" +
+	"\akey_ids\x18\x0f \x03(\tR\x06keyIdsB\x0f\n" +
 	"\r_state_digest\"\x96\x01\n" +
 	"\n" +
 	"StoredPart\x12\x12\n" +
@@ -1196,7 +1224,7 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12!\n" +
 	"\fstate_digest\x18\x04 \x01(\x06R\vstateDigest\x12\x19\n" +
-	"\brow_hash\x18\x05 \x01(\x06R\arowHash\"\x87\x02\n" +
+	"\brow_hash\x18\x05 \x01(\x06R\arowHash\"\xa0\x02\n" +
 	"\x05Chain\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12!\n" +
@@ -1204,7 +1232,8 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x14first_cut_unix_nanos\x18\x03 \x01(\x03R\x11firstCutUnixNanos\x12-\n" +
 	"\x13last_cut_unix_nanos\x18\x04 \x01(\x03R\x10lastCutUnixNanos\x129\n" +
 	"\tsnapshots\x18\x05 \x03(\v2\x1b.quorate.backup.v1.PositionR\tsnapshots\x12!\n" +
-	"\flocation_url\x18\x06 \x01(\tR\vlocationUrl\"p\n" +
+	"\flocation_url\x18\x06 \x01(\tR\vlocationUrl\x12\x17\n" +
+	"\akey_ids\x18\a \x03(\tR\x06keyIds\"p\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x1b\n" +
@@ -1228,7 +1257,7 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\agenesis\x18\x03 \x01(\bR\agenesis\x12\x16\n" +
 	"\x06forced\x18\x1e \x01(\bR\x06forced\"8\n" +
 	"\x04Part\x120\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x18.quorate.backup.v1.BlockR\x06blocks\"\xbe\x02\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x18.quorate.backup.v1.BlockR\x06blocks\"\xe4\x02\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
@@ -1239,7 +1268,9 @@ const file_internal_process_backup_backuppb_backup_proto_rawDesc = "" +
 	"\vparent_name\x18\a \x01(\tR\n" +
 	"parentName\x12\x1a\n" +
 	"\bschedule\x18\b \x01(\fR\bschedule\x12#\n" +
-	"\rnode_schedule\x18\t \x01(\fR\fnodeSchedule\"\xab\x02\n" +
+	"\rnode_schedule\x18\t \x01(\fR\fnodeSchedule\x12$\n" +
+	"\x0ewriter_key_ids\x18\n" +
+	" \x03(\tR\fwriterKeyIds\"\xab\x02\n" +
 	"\rGroupManifest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x127\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1b.quorate.backup.v1.PositionR\bsnapshot\x12-\n" +

@@ -31,6 +31,8 @@ type ObjectWriter interface {
 type Location struct {
 	Store    ObjectWriter
 	Schedule config.Backup
+	// ListKeyIDs, if set, reads the key file of Store.
+	ListKeyIDs func() ([]string, error)
 	// RunTask runs a call of Store off the Service's loop.
 	RunTask func(task func(context.Context))
 	// PartBytes is the approximate size of a stored object before compression; 0 selects the default.
@@ -130,6 +132,9 @@ func (s *Service) describeChain(exportID uint64) (*backuppb.ExportResponse, erro
 	schedule, response := s.config.Location.Schedule, &backuppb.ExportResponse{}
 	for otherID, held := range s.leases {
 		response.IsBackupRunning = response.IsBackupRunning || otherID != exportID && held.recordsChanges
+	}
+	if listKeyIDs := s.config.Location.ListKeyIDs; listKeyIDs != nil {
+		response.KeyIds, _ = listKeyIDs() // The node's first write reports the error.
 	}
 	var chainErr, scheduleErr error
 	response.Chain, chainErr = ReadChain(s.config.Store, schedule.URL)
