@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +26,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
 	"github.com/nivara-health/quorate/internal/process/successor"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -396,6 +398,16 @@ func TestNodesWriteABackupRightAfterAnAcceptedLoss(t *testing.T) {
 		return nil
 	})
 	l.runRestore(0, filepath.Join(t.TempDir(), "restored"), "--dry-run")
+
+	discardedName := strings.TrimPrefix(discardedNames[0], export.ManifestPrefix)
+	l.runRestore(1, filepath.Join(t.TempDir(), "restored"), "--dry-run", "--name", discardedName)
+	listing := l.runBackupCommand(0, "list").stdout
+	knownbug.ExpectFailure(t, "list_accepts_discarded_backup", func() error {
+		if regexp.MustCompile(discardedName + ` .* complete`).MatchString(listing) {
+			return fmt.Errorf("backup %s is listed as complete, and does not restore", discardedName)
+		}
+		return nil
+	})
 }
 
 func TestDeleteRequiresThatAnEarlierBackupRollsForward(t *testing.T) {
@@ -426,6 +438,29 @@ func TestDeleteKeepsABackupThatIsAheadOfTheArchive(t *testing.T) {
 	require.Contains(t, l.runBackupCommand(1, "delete", name).stderr, "the archive ends at leaf")
 	require.NoError(t, os.Symlink(l.location.URL, l.mountPath))
 	l.registerAndArchive(l.old.Client, 0)
+	l.runBackupCommand(0, "delete", name)
+}
+
+func TestDeleteKeepsABackupWhoseEpochHasArchivedNothing(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.registerAndArchive(l.old.Client, 0)
+	l.createBackup(l.old.GetClusterFilePath())
+	node := l.old.Nodes[0]
+	node.Kill()
+	require.NoError(t, errors.Join(node.Start(), l.old.WaitUntilServing(t.Context())))
+	l.registerProvider(l.old.Client, 0)
+	name := l.createBackup(l.old.GetClusterFilePath())
+	epochName := fmt.Sprintf("%016x", l.registerAndArchive(l.old.Client, 0).Epoch)
+	node.Kill()
+
+	// Without the epoch's objects, the archive is one that has taken no write since the cold start.
+	ledgerPath, hiddenPath := l.location.URL+"/ledger/00000", filepath.Join(t.TempDir(), "hidden")
+	require.NoError(t, os.CopyFS(hiddenPath, os.DirFS(ledgerPath)))
+	for _, directory := range []string{"", "epochs", "markers"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(ledgerPath, directory, epochName)))
+	}
+	require.Contains(t, l.runBackupCommand(1, "delete", name).stderr, "has archived nothing")
+	require.NoError(t, errors.Join(os.RemoveAll(ledgerPath), os.Rename(hiddenPath, ledgerPath)))
 	l.runBackupCommand(0, "delete", name)
 }
 

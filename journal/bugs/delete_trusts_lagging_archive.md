@@ -11,3 +11,6 @@
 **Cost.** The deletion of a new backup is refused until its last segment is written, for up to 12 s.
 
 **Test.** `TestDeleteKeepsABackupThatIsAheadOfTheArchive` in `e2e`.
+
+**A gap in this fix.** A model tester showed on three real nodes that an epoch without a segment counted as discarded. After a cold start beside an archive that took no writes, the only copy of a receipt's command was deleted.
+A backup of a later epoch than the archive's is now kept too, unless a restored cluster has replaced it (`TestDeleteKeepsABackupWhoseEpochHasArchivedNothing`).

@@ -57,10 +57,18 @@ func checkPartitionHistory(ctx context.Context, archive Archive, id group.ID, re
 	if !isInHistory(replacement) {
 		return fmt.Errorf("%w: it ends at log index %d of epoch %d", ErrNotInHistory, end.Index, recovery.GetEpochID(end.Term))
 	}
-	if replaced == nil || replaced.GetGroup(id).GetEnd().GetIndex() <= end.Index {
+	if replaced == nil {
 		return nil
 	}
-	replacedEnd, treeSize := replaced.GetGroup(id).End, end.TreeSize
+	replacedEnd, treeSize := replaced.GetGroup(id).GetEnd(), end.TreeSize
+	// A restore accepts such a backup, as selectLineage does.
+	_, restoreTime := config.SplitClusterID(replaced.Cluster.ID)
+	if epochID := recovery.GetEpochID(replacedEnd.GetTerm()); epochID > lineage.GetEpochID() && restoreTime >= lineage.RestoreTime &&
+		!slices.Contains(lineage.SkippedEpochIDs, epochID) {
+		return fmt.Errorf("backup %s ends in epoch %d, which has archived nothing; repeat this once the archive has its leaves", replaced.Name, epochID)
+	} else if replacedEnd.GetIndex() <= end.Index {
+		return nil
+	}
 	for entry, err := range archive.ReadEntries(ctx, id, lineage.GetEpochID(), ledger.Position{Index: end.Index, TreeSize: end.TreeSize}) {
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrArchive, err)
