@@ -1045,7 +1045,7 @@ The simulator then deferred no entry. With an overlay that reported a quarter of
 ## Two simulations outside the race detector
 
 `TestRoundTripOfFullEntriesIsExecutedOnAppend` and `TestLeadershipCrossesALinkThatLosesOnlyEntriesInOneElection` had not finished after several minutes under the race detector, and now build only without it.
-Their bodies are unchanged, and each runs on one goroutine. No second model has read this change.
+A second model found both **as strict**: their bodies are unchanged, each runs on one goroutine, and CI runs the package without the race detector too.
 The first takes 13 s even so: its stack shows a checkpoint that undoes all uncommitted entries, apparently after each entry. Whether a real partition with 16 MiB of uncommitted writes does the same was not measured.
 
 ## Written dependents, declared updates and cache misses
@@ -1112,9 +1112,15 @@ A second model has read these changes. The first had moved the assertion of the 
 `startSlowTransfer` counts only the transfers that begin at the first row, since a [resumed one](resumed-transfers.md) has a new ID. A second model found that **less strict**: the four tests of leader changes and outages would have passed with a resumed transfer. They now require that there is none.
 `TestTransferContinuesAfterARestart` is an ordinary test with the same faults, and no longer runs under the race detector.
 
+`TestNodeThatMayNotListWritesNoBackupUnderARetiredKey` is an ordinary test, since [the bug](bugs/unlisted_writer_uses_retired_key.md) is fixed. Its first rekey must now be refused, and it reaches the recovery with `--use-retired-keys` through `--cluster-is-gone`.
+
+A second model found the one existing test that the fixes of lost payments' sends and of `SetToken` each changed **as strict**: only their set-up has moved into helpers.
+
 ## Combined seeds
 
 The first three apply only to the [new seeds](combined-seeds.md), and each followed a failure. A second model has read the code of the first and the third, and found each limited to its stated case.
+Another has read the second, and found it **as strict**: the claim follows all faults and the check of single acceptance, and must pass the ledger's check too. Its key alone can satisfy `keyCount > 0`,
+so a combined seed does not show that a key from before a fault expires. The other seeds, which pay no such claim, still do.
 
 | Change | Reason |
 |---|---|

@@ -28,11 +28,13 @@ const (
 	signingKeySeparator = "\x00"
 )
 
+const oldDiskRemedy = "; if the other nodes already serve with the new cluster_secret, do that for this node alone, or delete its data directory"
+
 var errSecretAndKeyChanged = errors.New("signing_key and cluster_secret have both changed since the last start, so no previous key could certify the new one; " +
-	"start all nodes with the new cluster_secret and their previous signing_key first, and then change the keys")
+	"start all nodes with the new cluster_secret and their previous signing_key first, and then change the keys" + oldDiskRemedy)
 
 var errSecretChangedInUpgrade = errors.New("cluster_secret has changed in the first start of this release, which would discard the previous signing keys; " +
-	"start all nodes once with the previous cluster_secret, and then change it")
+	"start all nodes once with the previous cluster_secret, and then change it" + oldDiskRemedy)
 
 // loadSigner returns the config's key with the previous ones, and stores it for later starts.
 func (i *instance) loadSigner() (*audit.Signer, error) {

@@ -3,6 +3,8 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func TestPreviousSigningKeysAreKeptEncrypted(t *testing.T) {
@@ -51,6 +54,44 @@ func TestNodeRefusesANewKeyTogetherWithANewSecret(t *testing.T) {
 		startNodes(node)
 		node.stop()
 	}
+}
+
+func TestNodeCatchesUpOnADiskFromBeforeBothRotations(t *testing.T) {
+	nodes := createNodes(t, 3, nil)
+	restartNodes := func(editConfig func(*config.Node), restarted ...*testNode) (last *config.Node) {
+		for _, node := range restarted {
+			node.stop()
+			loaded, err := config.LoadNode(node.ConfigPath)
+			require.NoError(t, err)
+			editConfig(loaded)
+			require.NoError(t, loaded.Save(node.ConfigPath))
+			last = loaded
+		}
+		startNodes(restarted...)
+		return last
+	}
+	startNodes(nodes...)
+	copyPath := t.TempDir()
+	restartNodes(func(node *config.Node) {
+		if node.ClusterSecret = bytes.Repeat([]byte{1}, len(node.ClusterSecret)); node.ID == 3 {
+			require.NoError(t, os.CopyFS(copyPath, os.DirFS(node.DataDirectory)))
+		}
+	}, nodes...)
+	dataDirectory := restartNodes(func(node *config.Node) { node.SigningKey = audit.GenerateNodeKey(node.ID) }, nodes[2]).DataDirectory
+	nodes[2].stop()
+	require.NoError(t, errors.Join(os.RemoveAll(dataDirectory), os.CopyFS(dataDirectory, os.DirFS(copyPath))))
+
+	knownbug.ExpectFailure(t, "old_disk_exits_after_secret_rotation", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		err := nodes[2].run(ctx)
+		if err != nil {
+			require.ErrorIs(t, err, errSecretAndKeyChanged)
+		}
+		return err
+	})
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	startNodes(nodes[2])
 }
 
 func TestFirstStartAfterAnUpgradeRefusesANewSecret(t *testing.T) {
