@@ -9,6 +9,7 @@
 **Fix.** The keys of a part stay in the index when a listing is discarded, and a later reading passes over them unless it lists one twice. Each reading thus gets at least one part further.
 Such a reading stores no progress of the scan of all keys, since a successor would apply it to the omitted payments too, and take them for lost.
 
-**Limit.** A cursor that expires during every batch still stops a listing whose first batch has fewer than 500,000 candidates, as before the parts. A statement ends that hold.
+That left a batch with fewer than 500,000 candidates, as with one key that only the scan of all rows finds: it formed no part, so every reading repeated it. A scripted partition showed that; payments stayed held, and no answer was wrong.
+Each batch is now a part, and the keys that it has found to be finished are passed over too, as far as the index of 8 million keys has room.
 
-**Test.** `TestComparisonEndsAlthoughEachPartOutlastsTheCursor` in `internal/protocol/matching`, with the tag `long`, fails without either half of the fix.
+**Test.** `TestComparisonEndsAlthoughEachPartOutlastsTheCursor` in `internal/protocol/matching`, with the tag `long`, fails without either half of the fix, and `TestComparisonEndsAlthoughABatchWithOldKeysOutlastsTheCursor` without the addition.

@@ -20,7 +20,7 @@ import (
 
 const (
 	// Payments without a finished key are compared in batches of comparisonBatchCount, and only those that
-	// may be lost stay in memory. Once they are as many, they are recorded and marked before the next page.
+	// may be lost stay in memory. They are a part of the comparison, and are recorded and marked before the next page.
 	comparisonBatchCount = 500_000
 	// After maxReadingDuration a pass ends, so that the next one notices a cold start, a statement or another node's release.
 	maxReadingDuration = 10 * time.Second
@@ -99,7 +99,7 @@ func (r *listingReader) advance(done func(error)) {
 		done(errNothingToDo)
 	case r.isSaveDue():
 		r.saveSegment(resume)
-	case r.hasLastPage() && len(r.batch) == 0, !r.hasLastPage() && len(r.kept) >= comparisonBatchCount:
+	case r.hasLastPage() && len(r.batch) == 0, !r.hasLastPage() && len(r.kept) > 0:
 		done(nil)
 	case statement == nil && !r.keys.isRead:
 		r.steps = r.listIndexSteps()
@@ -125,7 +125,7 @@ func (r *listingReader) addPayment(key string, body []byte) (isFinished bool) {
 		stepFindFinishedKey.Record()
 		return true
 	}
-	// A cursor can expire while a part is recorded. The next reading then needs no work for that part, and gets further.
+	// A cursor can expire while a part is compared or recorded. The next reading then needs no work for that part, and gets further.
 	if flags&(keyInEarlierPart|keyListed) == keyInEarlierPart {
 		return false
 	}
@@ -140,8 +140,13 @@ func (r *listingReader) addPayment(key string, body []byte) (isFinished bool) {
 }
 
 func (r *listingReader) keepCandidates(done func(error)) {
-	maps.DeleteFunc(r.batch, func(_ string, payment *candidate) bool {
-		return payment.isEmitted && !payment.hasIntent() && !payment.isRepeated && !payment.isDeclined
+	maps.DeleteFunc(r.batch, func(key string, payment *candidate) bool {
+		hasFinished := payment.isEmitted && !payment.hasIntent() && !payment.isRepeated && !payment.isDeclined
+		if hasFinished && !r.hasLastPage() {
+			r.keys.addFlags(makeShortKey(key), keyInEarlierPart)
+			r.hasEarlierPart = true
+		}
+		return hasFinished
 	})
 	maps.Copy(r.kept, r.batch)
 	clear(r.batch)

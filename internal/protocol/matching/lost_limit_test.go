@@ -194,3 +194,25 @@ func TestComparisonEndsAlthoughEachPartOutlastsTheCursor(t *testing.T) {
 	require.Equal(t, []int{2, -1, -1}, []int{gateway.readingCount, slices.Index(l.isRecorded, false), slices.Index(l.isMarked, false)})
 	require.Equal(t, []wire.LostPaymentKind{wire.LostPaymentKind_LOST_PAYMENT_KIND_REPEATED, wire.LostPaymentKind_LOST_PAYMENT_KIND_MISSING}, l.kinds[:2])
 }
+
+func TestComparisonEndsAlthoughABatchWithOldKeysOutlastsTheCursor(t *testing.T) {
+	for _, oldKeyCount := range []int{1, comparisonBatchCount} {
+		l := newLargeLoss(0, comparisonBatchCount+1, false)
+		gateway, oldKeys := &expiringCursorGateway{largeLoss: l}, &wire.MatchingPage{}
+		for index := range oldKeyCount {
+			oldKeys.Keys = append(oldKeys.Keys, strconv.Itoa(index))
+		}
+		l.hold.CanSaveListing = true
+		l.interceptRequest = func(request *wire.Request) *wire.Response {
+			if scan := request.GetListEffects().GetScan(); scan != nil && scan.Kind == wire.MatchingScanKind_MATCHING_SCAN_KIND_KEYS {
+				gateway.hasExpired = true
+				return &wire.Response{Detail: &wire.Response_Effects{Effects: &wire.EffectList{Page: oldKeys}}}
+			}
+			return l.answerRequest(request)
+		}
+		l.hold.Causes = []string{"earlier_cut"}
+		l.runComparison(gateway)
+		require.Equal(t, wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE, l.hold.Stage, "%d old keys", oldKeyCount)
+		require.Equal(t, []int{2, oldKeyCount, l.paymentCount - oldKeyCount}, []int{l.readingCount, slices.Index(l.isRecorded, true), l.writeCount})
+	}
+}
