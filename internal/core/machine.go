@@ -193,6 +193,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.coordinator.resumeWaiters()
 	m.deliveries.runDueWork()
 	m.deliveries.reportSendBacklogs()
+	m.losses.DeleteObsoleteSegments()
 }
 
 // applyItem takes any item but a command.

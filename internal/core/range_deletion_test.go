@@ -10,8 +10,8 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/state"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func TestMarkersOfARunAreDeletedOverSeveralEntries(t *testing.T) {
@@ -72,22 +72,37 @@ func TestLoweredRetentionDeletesDedupRecordsInSteps(t *testing.T) {
 }
 
 func TestStoredListingIsDeletedInSteps(t *testing.T) {
-	const segmentCount, segmentBytes, maxDeletedCount = 32, 256 << 10, 16
+	const segmentCount, segmentBytes = 32, 256 << 10
 	c := newTestCluster(t, 0)
 	c.coldStartWithoutLoss(false)
-	saveSegment := func(listingID uint64, index uint32) {
+	saveSegment := func(listingID uint64, index uint32) wire.Code {
 		segment := &wire.ListingSegment{ListingId: listingID, Index: index, FinishedKeys: make([]byte, segmentBytes)}
-		require.Equal(t, wire.Code_CODE_OK, c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_SaveListing{SaveListing: segment}}))
+		return c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_SaveListing{SaveListing: segment}})
+	}
+	countRows := func() int { return len(readPairs(c.partitions[0].store, state.ListingPrefix, state.ListingPrefix+1)) }
+	scanListing := func() []*wire.ListingSegment {
+		scan := &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_LISTING_SEGMENTS}
+		return c.partitions[0].losses.ScanForMatching(coretest.Gateway, scan).ListingSegments
 	}
 	for index := range uint32(segmentCount) {
-		saveSegment(1, index)
+		require.Equal(t, wire.Code_CODE_OK, saveSegment(1, index))
 	}
-	saveSegment(2, 0)
-	deletedCount := segmentCount + 1 - len(readPairs(c.partitions[0].store, state.ListingPrefix, state.ListingPrefix+1))
-	knownbug.ExpectFailure(t, "listing_is_deleted_at_once", func() error {
-		if deletedCount > maxDeletedCount {
-			return fmt.Errorf("one entry has deleted %d segments of %d bytes, expected at most %d", deletedCount, segmentBytes, maxDeletedCount)
-		}
-		return nil
-	})
+	require.Equal(t, wire.Code_CODE_OK, saveSegment(2, 0))
+	require.Equal(t, segmentCount-1, countRows())
+	for _, obsoleteIndex := range []uint32{1, 2, uint32(countRows())} {
+		require.Equal(t, wire.Code_CODE_INVALID_REQUEST, saveSegment(1, obsoleteIndex))
+	}
+	require.Equal(t, wire.Code_CODE_OK, saveSegment(2, 1))
+	require.Len(t, scanListing(), 2)
+	require.EqualValues(t, 2, scanListing()[1].ListingId)
+
+	rowCount := countRows()
+	release := &wire.HoldRelease{Epoch: c.partitions[0].lineage.GetEpoch()}
+	require.Equal(t, wire.Code_CODE_OK, c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Release{Release: release}}))
+	require.Empty(t, scanListing())
+	for rowCount--; rowCount >= 0; rowCount-- {
+		require.Equal(t, rowCount, countRows())
+		c.reopen(0)
+		c.applyItems(0)
+	}
 }

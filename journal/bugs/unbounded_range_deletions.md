@@ -12,6 +12,6 @@
 
 **Cost.** A run reports its end one entry later for about each 2,500 rows. An idle partition deletes about 2,000 records of a backlog a second.
 
-**What remains.** A gateway's stored listing is [still deleted by one range](listing_is_deleted_at_once.md).
+A gateway's stored listing [followed later](listing_is_deleted_at_once.md).
 
 **Tests.** `TestMarkersOfARunAreDeletedOverSeveralEntries` and `TestLoweredRetentionDeletesDedupRecordsInSteps`.

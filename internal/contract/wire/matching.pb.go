@@ -347,8 +347,11 @@ type MatchingState struct {
 	// The number of statements since the last completed comparison, and the log time of the last one.
 	UnmatchedStatementCount uint32 `protobuf:"varint,43,opt,name=unmatched_statement_count,json=unmatchedStatementCount,proto3" json:"unmatched_statement_count,omitempty"`
 	StatementUnixNanos      int64  `protobuf:"varint,44,opt,name=statement_unix_nanos,json=statementUnixNanos,proto3" json:"statement_unix_nanos,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// From protocol 5. The first listing_segment_count of the stored segments form the listing, and the others await their deletion.
+	ListingSegmentCount uint32 `protobuf:"varint,50,opt,name=listing_segment_count,json=listingSegmentCount,proto3" json:"listing_segment_count,omitempty"`
+	StoredSegmentCount  uint32 `protobuf:"varint,51,opt,name=stored_segment_count,json=storedSegmentCount,proto3" json:"stored_segment_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MatchingState) Reset() {
@@ -475,6 +478,20 @@ func (x *MatchingState) GetUnmatchedStatementCount() uint32 {
 func (x *MatchingState) GetStatementUnixNanos() int64 {
 	if x != nil {
 		return x.StatementUnixNanos
+	}
+	return 0
+}
+
+func (x *MatchingState) GetListingSegmentCount() uint32 {
+	if x != nil {
+		return x.ListingSegmentCount
+	}
+	return 0
+}
+
+func (x *MatchingState) GetStoredSegmentCount() uint32 {
+	if x != nil {
+		return x.StoredSegmentCount
 	}
 	return 0
 }
@@ -2558,7 +2575,7 @@ var File_internal_contract_wire_matching_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\n" +
 	"%internal/contract/wire/matching.proto\x12\n" +
-	"quorate.v1\"\xcb\x05\n" +
+	"quorate.v1\"\xb1\x06\n" +
 	"\rMatchingState\x12%\n" +
 	"\x0ereleased_epoch\x18\x01 \x01(\x04R\rreleasedEpoch\x12.\n" +
 	"\x13released_cluster_id\x18\x02 \x01(\tR\x11releasedClusterId\x12,\n" +
@@ -2576,7 +2593,9 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x14is_manually_released\x18) \x01(\bR\x12isManuallyReleased\x12,\n" +
 	"\x12last_held_sequence\x18* \x01(\x04R\x10lastHeldSequence\x12:\n" +
 	"\x19unmatched_statement_count\x18+ \x01(\rR\x17unmatchedStatementCount\x120\n" +
-	"\x14statement_unix_nanos\x18, \x01(\x03R\x12statementUnixNanos\"\xa6\x02\n" +
+	"\x14statement_unix_nanos\x18, \x01(\x03R\x12statementUnixNanos\x122\n" +
+	"\x15listing_segment_count\x182 \x01(\rR\x13listingSegmentCount\x120\n" +
+	"\x14stored_segment_count\x183 \x01(\rR\x12storedSegmentCount\"\xa6\x02\n" +
 	"\n" +
 	"ManualHold\x12\x16\n" +
 	"\x06causes\x18\x01 \x03(\tR\x06causes\x12(\n" +

@@ -38,6 +38,8 @@ func (m *MatchingState) CloneVT() *MatchingState {
 	r.LastHeldSequence = m.LastHeldSequence
 	r.UnmatchedStatementCount = m.UnmatchedStatementCount
 	r.StatementUnixNanos = m.StatementUnixNanos
+	r.ListingSegmentCount = m.ListingSegmentCount
+	r.StoredSegmentCount = m.StoredSegmentCount
 	if rhs := m.StatementDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -845,6 +847,20 @@ func (m *MatchingState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StoredSegmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredSegmentCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.ListingSegmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListingSegmentCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.StatementUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StatementUnixNanos))
@@ -2917,6 +2933,12 @@ func (m *MatchingState) SizeVT() (n int) {
 	if m.StatementUnixNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StatementUnixNanos))
 	}
+	if m.ListingSegmentCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListingSegmentCount))
+	}
+	if m.StoredSegmentCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredSegmentCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4096,6 +4118,44 @@ func (m *MatchingState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StatementUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListingSegmentCount", wireType)
+			}
+			m.ListingSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListingSegmentCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredSegmentCount", wireType)
+			}
+			m.StoredSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredSegmentCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9237,6 +9297,44 @@ func (m *MatchingState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StatementUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListingSegmentCount", wireType)
+			}
+			m.ListingSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListingSegmentCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredSegmentCount", wireType)
+			}
+			m.StoredSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredSegmentCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -53,10 +53,14 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 	if bytes.HasPrefix(cursor, prefix) {
 		start = cursor
 	}
-	if scan.Kind == wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS {
-		if end = state.MakeIntentKey(prefix[0], gateway, page.LastSequence+1); bytes.Compare(start, end) >= 0 {
-			return page
-		}
+	switch scan.Kind {
+	case wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS:
+		end = state.MakeIntentKey(prefix[0], gateway, page.LastSequence+1)
+	case wire.MatchingScanKind_MATCHING_SCAN_KIND_LISTING_SEGMENTS:
+		end = makeSegmentKey(gateway, t.countListingSegments(gateway))
+	}
+	if bytes.Compare(start, end) >= 0 {
+		return page
 	}
 	var intents []*wire.Intent
 	keyCount, byteCount := 0, 0

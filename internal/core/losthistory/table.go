@@ -243,9 +243,8 @@ func (g Gateway) ReleaseHold(step *wire.HoldRelease, knownGateways []string) sta
 		return refusal
 	}
 	g.endHold(knownGateways)
-	g.deleteListing()
 	matching := g.changeState()
-	matching.StatementDigest, matching.UnmatchedStatementCount = nil, 0
+	matching.StatementDigest, matching.UnmatchedStatementCount, matching.ListingSegmentCount = nil, 0, 0
 	matching.ReleasedEpoch, matching.ReleasedClusterId = step.Epoch, strings.Clone(step.ClusterId)
 	matching.ReleasedPeerFenceUnixNanos = max(matching.ReleasedPeerFenceUnixNanos, step.PeerFenceUnixNanos)
 	g.table.outboxes.RestorePause(g.Gateway, step.PauseUnixNanos)

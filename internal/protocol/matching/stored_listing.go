@@ -15,7 +15,7 @@ const (
 	// A segment is stored after savePeriod, or once it has segmentBytes.
 	savePeriod   = time.Second
 	segmentBytes = 256 << 10
-	// Beyond either bound, further pages are kept only in memory. The release deletes all segments in one entry.
+	// Beyond either bound, further pages are kept only in memory.
 	maxSegmentBytes, maxStoredListingBytes = segmentBytes + wire.MaxPaymentBodyBytes, 128 << 20
 )
 
