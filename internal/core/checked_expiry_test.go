@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/expiry"
@@ -101,6 +102,48 @@ func TestOwnerIsJudgedAgainAtTheEndOfItsRound(t *testing.T) {
 		require.True(t, c.hasRow("a/1", "claim") && c.hasRow("b/1", "claim"), name)
 		c.requireNoMarks()
 	}
+}
+
+// newMarkedDependentCluster has marked b/1 for the owner a/1. The round has not returned.
+func newMarkedDependentCluster(t *testing.T) expiringCluster {
+	c := newExpiringCluster(t)
+	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
+	c.run("put:b/1:claim:1", "b/1")
+	c.setRetention(rowRetention, 0, 1)
+	c.runPass(0)
+	c.deliver(0, 1)
+	return c
+}
+
+func (c expiringCluster) hasDependentAfterNextPasses() bool {
+	for _, id := range []group.ID{0, 1} {
+		c.deliverAll()
+		c.runPass(id)
+	}
+	c.deliverAll()
+	require.False(c.t, c.hasRow("a/1", "claim"))
+	c.requireNoMarks()
+	c.requireReplayMatches()
+	return c.hasRow("b/1", "claim")
+}
+
+func TestDependentThatChangesWithItsOwnerDuringARoundExpires(t *testing.T) {
+	c := newMarkedDependentCluster(t)
+	c.submit(c.newCommand(fmt.Sprintf("date:a/1:claim:%d:b/1#changed put:b/1:claim:2", oldUnixSeconds), "a/1", "b/1"))
+	require.False(t, c.hasDependentAfterNextPasses())
+}
+
+func TestDependentThatChangesAloneDuringARoundExpires(t *testing.T) {
+	c := newMarkedDependentCluster(t)
+	c.submit(c.newCommand("put:b/1:claim:2", "b/1"))
+	require.True(t, c.hasRow("a/1", "claim"))
+	hasDependent := c.hasDependentAfterNextPasses()
+	knownbug.ExpectFailure(t, "remote_dependent_stays_for_good", func() error {
+		if hasDependent {
+			return errors.New("the dependent b/1 stays after its owner a/1 has expired")
+		}
+		return nil
+	})
 }
 
 // A step often shares the entry of a request, whose lock then lasts just beyond the return of the round.

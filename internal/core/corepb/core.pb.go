@@ -3700,9 +3700,11 @@ func (x *DependentMark) GetRoundCount() uint32 {
 }
 
 type ExpiringOwner struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RowKey        []byte                 `protobuf:"bytes,1,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
-	Dependents    []*DependentMark       `protobuf:"bytes,2,rep,name=dependents,proto3" json:"dependents,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RowKey     []byte                 `protobuf:"bytes,1,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
+	Dependents []*DependentMark       `protobuf:"bytes,2,rep,name=dependents,proto3" json:"dependents,omitempty"`
+	// The CRC-32 of the stored row when its round began.
+	RowChecksum   uint32 `protobuf:"fixed32,3,opt,name=row_checksum,json=rowChecksum,proto3" json:"row_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3749,6 +3751,13 @@ func (x *ExpiringOwner) GetDependents() []*DependentMark {
 		return x.Dependents
 	}
 	return nil
+}
+
+func (x *ExpiringOwner) GetRowChecksum() uint32 {
+	if x != nil {
+		return x.RowChecksum
+	}
+	return 0
 }
 
 // ExpiryRound marks the dependents of owners on each of its partitions, and then returns to that of the owners.
@@ -6034,12 +6043,13 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\funix_seconds\x18\x03 \x01(\x12R\vunixSeconds\x12\x15\n" +
 	"\x06is_due\x18\x04 \x01(\bR\x05isDue\x12\x1f\n" +
 	"\vround_count\x18\x05 \x01(\rR\n" +
-	"roundCount\"h\n" +
+	"roundCount\"\x8b\x01\n" +
 	"\rExpiringOwner\x12\x17\n" +
 	"\arow_key\x18\x01 \x01(\fR\x06rowKey\x12>\n" +
 	"\n" +
 	"dependents\x18\x02 \x03(\v2\x1e.quorate.core.v1.DependentMarkR\n" +
-	"dependents\"\xaf\x02\n" +
+	"dependents\x12!\n" +
+	"\frow_checksum\x18\x03 \x01(\aR\vrowChecksum\"\xaf\x02\n" +
 	"\vExpiryRound\x122\n" +
 	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x126\n" +
 	"\x06owners\x18\x02 \x03(\v2\x1e.quorate.core.v1.ExpiringOwnerR\x06owners\x12'\n" +

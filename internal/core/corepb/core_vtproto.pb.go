@@ -1458,6 +1458,7 @@ func (m *ExpiringOwner) CloneVT() *ExpiringOwner {
 		return (*ExpiringOwner)(nil)
 	}
 	r := new(ExpiringOwner)
+	r.RowChecksum = m.RowChecksum
 	if rhs := m.RowKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -5737,6 +5738,12 @@ func (m *ExpiringOwner) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RowChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RowChecksum))
+		i--
+		dAtA[i] = 0x1d
+	}
 	if len(m.Dependents) > 0 {
 		for iNdEx := len(m.Dependents) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Dependents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -9216,6 +9223,9 @@ func (m *ExpiringOwner) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RowChecksum != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18820,6 +18830,16 @@ func (m *ExpiringOwner) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowChecksum", wireType)
+			}
+			m.RowChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RowChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32166,6 +32186,16 @@ func (m *ExpiringOwner) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowChecksum", wireType)
+			}
+			m.RowChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RowChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,6 +60,7 @@ func runExpiryHandler(invocation *execution.Invocation, host execution.Host) (ou
 	}
 	entity := []byte(entityType + ":" + request.EntityId)
 	_, decision.Keep, err = host.Get(entity, table, []byte("keep"))
+	action, _, _ = strings.Cut(action, "#") // The rest changes a row, but not its decision.
 	switch entityID, needsCheck := strings.CutPrefix(action, "?"); action {
 	case "":
 	case "fail":

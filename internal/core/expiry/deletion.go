@@ -5,6 +5,7 @@ package expiry
 
 import (
 	"bytes"
+	"hash/crc32"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
@@ -163,6 +164,7 @@ func (d *deletion) tryDeleteOwner(key, stored []byte) bool {
 		return false
 	}
 	if route := d.listRemotePartitions(owner); len(route) > 0 {
+		owner.RowChecksum = crc32.ChecksumIEEE(stored)
 		d.addToRound(owner, route)
 	} else {
 		d.deleteOwner(owner)

@@ -3,13 +3,15 @@ package expiry
 // An owner with dependents on other partitions is deleted in a round of three moves:
 //
 //  1. The round visits those partitions. Each marks the dependents that it has.
-//  2. It returns, and the owner is judged again. It is deleted if its handler names the same dependents.
+//  2. It returns, and the owner is judged again. It is deleted if it is unchanged and its handler names the same dependents.
+//     The command that has changed an owner may have written a dependent too, which has removed that mark.
 //  3. A verdict makes each mark due, or releases it.
 //
 // No lock is held meanwhile, and the owner's partition stores nothing. One message after the deletion would be cheaper, but a
 // command that has seen the owner's absence can overtake it, and write a new row under the dependent's key.
 
 import (
+	"hash/crc32"
 	"maps"
 	"slices"
 
@@ -124,7 +126,7 @@ func (d *deletion) finishRound(round *corepb.ExpiryRound) {
 
 func (d *deletion) tryDeleteMarkedOwner(marked *corepb.ExpiringOwner) bool {
 	stored := d.base.Store.Get(marked.RowKey)
-	if stored == nil || !d.isBelowFloor(d.findExpiry(marked.RowKey), stored) || !d.hasFuel() {
+	if stored == nil || crc32.ChecksumIEEE(stored) != marked.RowChecksum || !d.isBelowFloor(d.findExpiry(marked.RowKey), stored) || !d.hasFuel() {
 		return false
 	}
 	owner := d.judgeOwner(slices.Clone(marked.RowKey), slices.Clone(stored))
