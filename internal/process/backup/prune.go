@@ -48,6 +48,7 @@ type pruner struct {
 
 // prunePlan has what a base replaces. Each backup precedes its parent.
 type prunePlan struct {
+	baseName                      string
 	complete, incomplete, records []string
 }
 
@@ -105,14 +106,14 @@ func (p *pruner) findBase() *Listed {
 }
 
 func (p *pruner) planDeletions(base *Listed) (plan prunePlan, _ error) {
-	var baseName, newestName string
+	var newestName string
 	if base != nil {
-		baseName = base.Name
+		plan.baseName = base.Name
 	}
 	isKept := map[string]bool{findNextParent(p.backups): true}
 	for _, record := range p.records {
 		timeText, name := parseRestoreRecord(record)
-		if baseName < timeText {
+		if plan.baseName < timeText {
 			isKept[name] = true
 		} else if IsObjectName(record) {
 			plan.records = append(plan.records, record)
@@ -120,7 +121,7 @@ func (p *pruner) planDeletions(base *Listed) (plan prunePlan, _ error) {
 	}
 	for _, listed := range slices.Backward(p.backups) {
 		switch {
-		case listed.Name < baseName && !isKept[listed.Name]:
+		case listed.Name < plan.baseName && !isKept[listed.Name]:
 			plan.complete = append(plan.complete, listed.Name)
 		case listed.Manifest == nil:
 			return plan, fmt.Errorf("the parent of a backup that is kept is unknown, so nothing is deleted: %w", listed.Err)
@@ -149,7 +150,7 @@ func (p *pruner) deletePlanned(ctx context.Context, plan prunePlan) error {
 	}
 	for _, name := range slices.Concat(plan.complete, abandonedNames) {
 		if !p.DryRun {
-			if err := deleteObjects(ctx, p.store, name); err != nil && !errors.Is(err, blobstore.ErrNotFound) {
+			if err := deleteObjects(ctx, p.store, name, plan.baseName); err != nil && !errors.Is(err, blobstore.ErrNotFound) {
 				return err
 			}
 		}

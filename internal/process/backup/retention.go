@@ -151,19 +151,27 @@ func Delete(ctx context.Context, store ObjectStore, name string, checkHistory Hi
 		}
 		return nil
 	})
+	var replacementName string
 	if err == nil && checkHistory != nil {
 		if err = checkNotInUse(ctx, store, name, backups); err == nil && isListed {
-			err = requireReplacement(ctx, store, name, checkHistory)
+			replacementName, err = findReplacement(ctx, store, name, checkHistory)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return deleteObjects(ctx, store, name)
+	return deleteObjects(ctx, store, name, replacementName)
 }
 
-func deleteObjects(ctx context.Context, store ObjectStore, name string) error {
+// deleteObjects takes an empty replacementName for a backup that needs none.
+func deleteObjects(ctx context.Context, store ObjectStore, name, replacementName string) error {
 	objectCount := 0
+	if replacementName != "" {
+		if err := deleteReplacedManifest(ctx, store, name, replacementName); err != nil {
+			return err
+		}
+		objectCount++
+	}
 	for _, prefix := range []string{manifestPrefix + name, partPrefix + name + "/"} {
 		objectNames, err := store.List(ctx, prefix)
 		objectNames = slices.DeleteFunc(objectNames, func(name string) bool { return !IsObjectName(name) })

@@ -171,3 +171,39 @@ func TestRepeatedBackupAvoidsANodeThatCannotWrite(t *testing.T) {
 		c.requireBackup(options)
 	}
 }
+
+// interleavedBackupStore calls beforeDelete before its first deletion.
+type interleavedBackupStore struct {
+	*blobstore.Store
+	beforeDelete func()
+}
+
+func (s *interleavedBackupStore) Delete(ctx context.Context, name string) error {
+	if beforeDelete := s.beforeDelete; beforeDelete != nil {
+		s.beforeDelete = nil
+		beforeDelete()
+	}
+	return s.Store.Delete(ctx, name)
+}
+
+func TestConcurrentDeletionsKeepABackup(t *testing.T) {
+	for name, isPruneInterrupted := range map[string]bool{"delete ends first": true, "prune ends first": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startChainTest(t)
+			direct := backup.CreateOptions{Store: c.store}
+			kept, later := c.requireBackup(direct), c.requireBackup(direct)
+			runInterrupted := func(store backup.ObjectStore) error {
+				_, err := c.pruneLater(store, 2*time.Hour)
+				return err
+			}
+			runOther := func(store backup.ObjectStore) error { return backup.Delete(t.Context(), store, later.Name, acceptHistory) }
+			if !isPruneInterrupted {
+				kept, runInterrupted, runOther = later, runOther, runInterrupted
+			}
+			err := runInterrupted(&interleavedBackupStore{Store: c.store, beforeDelete: func() { require.NoError(t, runOther(c.store)) }})
+			require.Equal(t, []string{kept.Name}, c.listUsable())
+			require.ErrorContains(t, err, "its replacement can no longer be read")
+			require.NoError(t, c.loadBackup(kept))
+		})
+	}
+}
