@@ -284,6 +284,15 @@ func TestReleasedBackupRestores(t *testing.T) {
 	runForEachRelease(t, verifyBackupRestores)
 }
 
+func TestRestoreOfAReleaseKeepsNoTokens(t *testing.T) {
+	t.Parallel()
+	f, _ := unpackFormatFixture(t, fourthRelease.getFixturePath())
+	refusal := runCommand(t, 1, append([]string{
+		"backup", "restore", f.getPath("restored"), "--dry-run", "--keep-tokens", "--archive", f.getPath("archive"), "--archive-keys", f.getPath("archive-keys"),
+	}, f.listBackupFlags()...)...)
+	require.Contains(t, refusal.stderr, "earlier releases record no revocation")
+}
+
 func verifyBackupRestores(t *testing.T, source release) {
 	f, receipts := unpackFormatFixture(t, source.getFixturePath())
 	addresses := listLoopbackAddresses(reserveBasePort(t), 2)

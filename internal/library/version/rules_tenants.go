@@ -18,4 +18,6 @@ const (
 	EmptyCallersHaveNoRole Rule = Fifth
 	// OmittedGatewayTargets logs the path and query of a gateway's URL only under the archive's key.
 	OmittedGatewayTargets Rule = Fifth
+	// ArchivedRevocations means that every node records its revocations and rotations of tokens in the archive.
+	ArchivedRevocations Rule = Fifth
 )

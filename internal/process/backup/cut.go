@@ -15,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/backup/causality"
 	"github.com/nivara-health/quorate/internal/process/ledger"
@@ -143,6 +144,9 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 	if err := b.advanceToCut(ctx); err != nil {
 		return nil, err
 	}
+	if err := b.checkRevocationsAreArchived(); err != nil {
+		return nil, err
+	}
 	cut, err := b.describeCut(ctx)
 	if err == nil {
 		err = describeGroupError(group.ControlID, restoreControl(controlEntries, b.partitions, &b.CutOptions))
@@ -151,6 +155,19 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		return nil, readErr
 	}
 	return cut, errors.Join(err, ctx.Err())
+}
+
+// checkRevocationsAreArchived refuses KeepTokens if an earlier release may have run last. After its upgrade,
+// the control group's leader records what that release has withdrawn.
+func (b *cutBuilder) checkRevocationsAreArchived() error {
+	protocolVersion := b.Manifest.Cluster.ProtocolVersion
+	for _, p := range b.partitions {
+		protocolVersion = max(protocolVersion, p.machine.GetProtocolVersion())
+	}
+	if b.KeepTokens && !version.ArchivedRevocations.AppliesAt(protocolVersion) {
+		return fmt.Errorf("the history ends below protocol %d, and earlier releases record no revocation in the archive; omit --keep-tokens", version.ArchivedRevocations)
+	}
+	return nil
 }
 
 func (b *cutBuilder) createPartitions() error {
