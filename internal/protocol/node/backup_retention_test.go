@@ -196,7 +196,9 @@ func TestConcurrentDeletionsKeepABackup(t *testing.T) {
 				_, err := c.pruneLater(store, 2*time.Hour)
 				return err
 			}
-			runOther := func(store backup.ObjectStore) error { return backup.Delete(t.Context(), store, later.Name, acceptHistory) }
+			runOther := func(store backup.ObjectStore) error {
+				return backup.Delete(t.Context(), store, later.Name, acceptHistory)
+			}
 			if !isPruneInterrupted {
 				kept, runInterrupted, runOther = later, runOther, runInterrupted
 			}
