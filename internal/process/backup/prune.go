@@ -148,9 +148,13 @@ func (p *pruner) deletePlanned(ctx context.Context, plan prunePlan) error {
 			abandonedNames = append(abandonedNames, name)
 		}
 	}
-	for _, name := range slices.Concat(plan.complete, abandonedNames) {
+	guard := &deletionGuard{replacementName: plan.baseName, restoreRecords: p.records}
+	for index, name := range slices.Concat(plan.complete, abandonedNames) {
+		if index == len(plan.complete) {
+			guard = nil
+		}
 		if !p.DryRun {
-			if err := deleteObjects(ctx, p.store, name, plan.baseName); err != nil && !errors.Is(err, blobstore.ErrNotFound) {
+			if err := deleteObjects(ctx, p.store, name, guard); err != nil && !errors.Is(err, blobstore.ErrNotFound) {
 				return err
 			}
 		}

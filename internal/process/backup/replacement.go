@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
@@ -133,34 +132,6 @@ func findReplacement(ctx context.Context, store ObjectStore, name string, checkH
 		}
 	}
 	return "", errors.Join(refusal, lastErr)
-}
-
-// deleteReplacedManifest deletes the manifest of the backup called name, unless another command deletes its replacement meanwhile.
-// That command may have taken this backup for its own replacement. Each deletes its manifest and then reads the other's,
-// so at least one finds that missing, and writes its own back. The earlier read makes that rare, since the write may be denied.
-func deleteReplacedManifest(ctx context.Context, store ObjectStore, name, replacementName string) error {
-	requireReplacement := func() error {
-		if _, err := rereadManifest(ctx, store, replacementName); err != nil {
-			// ErrNotFound is not wrapped, since Prune takes that for a backup that is already deleted.
-			return fmt.Errorf("backup %s is kept, since its replacement can no longer be read; repeat the command: %s", name, err.Error())
-		}
-		return nil
-	}
-	manifest, err := rereadManifest(ctx, store, name)
-	if errors.Is(err, blobstore.ErrTimeout) {
-		return err
-	} else if err := requireReplacement(); err != nil || manifest == nil {
-		return err // An unreadable manifest replaces no other.
-	}
-	if err := store.Delete(ctx, manifestPrefix+name); err != nil {
-		return fmt.Errorf("delete backup %s: %w", name, err)
-	}
-	if err = requireReplacement(); err != nil {
-		if writeErr := store.Write(context.WithoutCancel(ctx), manifestPrefix+name, wire.Marshal(manifest.Manifest)); writeErr != nil {
-			return fmt.Errorf("backup %s is deleted, and its replacement %s can no longer be read; create a backup now: %s", name, replacementName, writeErr.Error())
-		}
-	}
-	return err
 }
 
 func haveSameOriginal(first, second *Manifest) bool {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
@@ -151,23 +152,31 @@ func Delete(ctx context.Context, store ObjectStore, name string, checkHistory Hi
 		}
 		return nil
 	})
-	var replacementName string
-	if err == nil && checkHistory != nil {
-		if err = checkNotInUse(ctx, store, name, backups); err == nil && isListed {
-			replacementName, err = findReplacement(ctx, store, name, checkHistory)
-		}
+	if err != nil {
+		return err
+	} else if checkHistory == nil {
+		return deleteObjects(ctx, store, name, nil)
+	}
+	records, err := store.List(ctx, export.RestorePrefix)
+	if err == nil {
+		err = checkNotInUse(ctx, store, name, backups)
+	}
+	var guard *deletionGuard
+	if err == nil && isListed {
+		guard = &deletionGuard{restoreRecords: records}
+		guard.replacementName, err = findReplacement(ctx, store, name, checkHistory)
 	}
 	if err != nil {
 		return err
 	}
-	return deleteObjects(ctx, store, name, replacementName)
+	return deleteObjects(ctx, store, name, guard)
 }
 
-// deleteObjects takes an empty replacementName for a backup that needs none.
-func deleteObjects(ctx context.Context, store ObjectStore, name, replacementName string) error {
+// deleteObjects takes a nil guard for a backup that needs no replacement.
+func deleteObjects(ctx context.Context, store ObjectStore, name string, guard *deletionGuard) error {
 	objectCount := 0
-	if replacementName != "" {
-		if err := deleteReplacedManifest(ctx, store, name, replacementName); err != nil {
+	if guard != nil {
+		if err := guard.deleteManifest(ctx, store, name); err != nil {
 			return err
 		}
 		objectCount++

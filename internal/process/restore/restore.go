@@ -265,7 +265,10 @@ func (r *restoration) runAttempt(ctx context.Context, buildCut func(context.Cont
 // A restore with NewArchive discards nothing of the original's history.
 func (r *restoration) recordRestore(ctx context.Context) error {
 	recordErr := backup.RecordRestore(ctx, r.Backups, r.Cut.Manifest.Name, r.Cluster.RestoreTime)
-	if recordErr == nil {
+	// A deletion that has not seen the record has removed the manifest by now.
+	if _, err := backup.ReadManifest(ctx, r.Backups, r.Cut.Manifest.Name); err != nil {
+		return fmt.Errorf("confirm that the backup was not deleted during the restore: %w", err)
+	} else if recordErr == nil {
 		return nil
 	}
 	if !r.NewArchive {

@@ -186,6 +186,27 @@ func (s *interleavedBackupStore) Delete(ctx context.Context, name string) error 
 	return s.Store.Delete(ctx, name)
 }
 
+func TestDeletionKeepsABackupThatARestoreUsesMeanwhile(t *testing.T) {
+	c := startChainTest(t)
+	direct := backup.CreateOptions{Store: c.store}
+	for _, usesPrune := range []bool{false, true} {
+		restored, _ := c.requireBackup(direct), c.requireBackup(direct)
+		c.scheduler.RunFor(time.Second)
+		store := &interleavedBackupStore{Store: c.store, beforeDelete: func() {
+			require.NoError(t, backup.RecordRestore(t.Context(), c.store, restored.Name, time.Unix(0, c.GetUnixNanos())))
+		}}
+		var err error
+		if usesPrune {
+			_, err = c.pruneLater(store, 2*time.Hour)
+		} else {
+			err = backup.Delete(t.Context(), store, restored.Name, acceptHistory)
+		}
+		require.ErrorContains(t, err, "a restore has used it meanwhile")
+		require.NoError(t, c.loadBackup(restored))
+		require.Contains(t, c.listUsable(), restored.Name)
+	}
+}
+
 func TestConcurrentDeletionsKeepABackup(t *testing.T) {
 	for name, isPruneInterrupted := range map[string]bool{"delete ends first": true, "prune ends first": false} {
 		t.Run(name, func(t *testing.T) {
