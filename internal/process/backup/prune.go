@@ -105,6 +105,14 @@ func (p *pruner) findBase() *Listed {
 	return nil
 }
 
+// mayBeForeign reports whether listed can be of a cluster that only shares the location with base, which then does not replace it.
+func mayBeForeign(listed, base *Listed) bool {
+	if listed.Manifest == nil {
+		return errors.Is(listed.Err, blobstore.ErrUnknownKey) && !errors.Is(listed.Err, blobstore.ErrRetiredKey)
+	}
+	return !haveSameOriginal(listed.Manifest, base.Manifest)
+}
+
 func (p *pruner) planDeletions(base *Listed) (plan prunePlan, _ error) {
 	var newestName string
 	if base != nil {
@@ -122,7 +130,9 @@ func (p *pruner) planDeletions(base *Listed) (plan prunePlan, _ error) {
 	for _, listed := range slices.Backward(p.backups) {
 		switch {
 		case listed.Name < plan.baseName && !isKept[listed.Name]:
-			plan.complete = append(plan.complete, listed.Name)
+			if !mayBeForeign(listed, base) {
+				plan.complete = append(plan.complete, listed.Name)
+			}
 		case listed.Manifest == nil:
 			return plan, fmt.Errorf("the parent of a backup that is kept is unknown, so nothing is deleted: %w", listed.Err)
 		default:

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
@@ -170,6 +172,22 @@ func TestRepeatedBackupAvoidsANodeThatCannotWrite(t *testing.T) {
 		_, _ = c.tryBackup(options) // It succeeds if the node has no part.
 		c.requireBackup(options)
 	}
+}
+
+func TestPruneKeepsTheBackupsOfAnotherCluster(t *testing.T) {
+	c := startChainTest(t)
+	direct := backup.CreateOptions{Store: c.store}
+	foreign, unreadable, replaced := c.requireBackup(direct), c.requireBackup(direct), c.requireBackup(direct)
+	c.requireBackup(direct)
+	foreign.ClusterConfig = bytes.ReplaceAll(foreign.ClusterConfig, []byte(`"`+foreign.Cluster.ID+`"`), []byte(`"other"`))
+	require.NoError(t, c.store.Write(t.Context(), export.ManifestPrefix+foreign.Name, wire.Marshal(foreign.Manifest)))
+	otherStore := blobstore.NewWithBackend(nil, func() ([]blobstore.Key, error) { return []blobstore.Key{{2}}, nil })
+	content, err := otherStore.Encode(export.ManifestPrefix+unreadable.Name, wire.Marshal(unreadable.Manifest))
+	require.NoError(t, err)
+	require.NoError(t, c.store.WriteEncoded(t.Context(), export.ManifestPrefix+unreadable.Name, content))
+	deletedNames, err := c.pruneLater(c.store, 48*time.Hour)
+	require.NoError(t, err)
+	require.Equal(t, []string{replaced.Name}, deletedNames)
 }
 
 // interleavedBackupStore calls beforeDelete before its first deletion.
