@@ -40,7 +40,17 @@ The registry has weak pointers, so a temporary is neither kept nor walked. No no
 such as protobuf. Excusing the writes inside a `sync.Once` misses a counter that its body allocates. Only a second run on the changed memory tells them apart, for that one input, and doubles the cost of each run that fills a cache.
 The replay of the tests makes that comparison. For the same reason the analysis must stay for that state, and with it `build_refuses_other_element`: which element a computed index selects is undecidable.
 
-**Open** for the state that this check [omits](../../docs/modules/writing.md#package-state). In the analysis, reflection, function values with several targets, forwarded callbacks, late assignments to a captured variable
+**A second run in the tests.** For a build, `sdktest` runs each invocation again before its commit, and records that run too if it differs. So one call shows a counter, wherever its memory is.
+A project with a counter behind a `sync.Once` and reflection, and a test with one call, built before and is refused now. `TestOneCallInATestShowsAWriteToUncheckedState` in `modulebuild` fails without it. No node changes.
+The build of `claims`, with 28,650 invocations, took 26 to 28 s of CPU in four runs, against 26 s in three. It took 36 to 41 s until the harness kept the hash of its manifest.
+
+| Other attempt | Result |
+|---|---|
+| An unrecorded run before the recorded one | Built, and replaced: it overwrites what the previous call has left, and so hides a comparison with the last request. |
+| A second run in the sandbox, without the reset | Not built. The SDK's arena relies on the reset, also in deployed artifacts. |
+| The build wraps each `sync.Once` body, and the host excuses only the writes inside one | Not built. It needs a second export and a protocol rule, and would cover a struct's own fields. It misses what the body allocates, as in the test above, and every dependency, whose variables have no type at run time. |
+
+**Open** for a write that no invocation of a test shows, in the state that the check at run time [omits](../../docs/modules/writing.md#package-state). In the analysis, reflection, function values with several targets, forwarded callbacks, late assignments to a captured variable
 and `error` results were not attempted. [length_guard_hides_map_write](length_guard_hides_map_write.md) has the partial fix for spare capacity.
 
 **Tests.** In `internal/command/modulebuild/hazard`, `TestFindFollowsAssignmentsPastABreakOrAReturn`, `TestFindFollowsFunctionValues`, `TestFindFollowsStoresInterfacesLoopsAndRecursion` and `TestFindDistinguishesElements`

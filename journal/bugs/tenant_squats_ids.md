@@ -23,7 +23,9 @@ It needs none: the payout becomes an overpayment, and what other claims have rec
 The module needs protocol 4, so the simulator's expiry seeds that begin at protocol 1 deploy it after their upgrade.
 
 **Open** for a claim that a token without a tenant submits after another provider's tenant has used its ID. The requests of that attack equal those of one claim that is sent twice under two providers,
-so no rule can accept the first and refuse the second. It would need a field in which the service states that the ID is the provider's own.
+so no rule can accept the first and refuse the second. Whatever their content, the fourth release's manual makes the second request a
+`duplicate_claim`, "in any letter case and with any provider", and a service may rely on that to correct a provider. So a rule that accepts any such request pays some claim twice, and the attack needs only one that is refused.
+A field in which the service states that the ID is the provider's own would be compatible, but protects no present caller, and the provider's own token already does that.
 A second model looked for a rule in the claims' content or in their order, and built none:
 
 | Rule for a tenant's claim and a later one without a tenant | Why not |

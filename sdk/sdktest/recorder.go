@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -27,27 +28,40 @@ var openRecording = sync.OnceValues(func() (*os.File, error) {
 // Use it in a test that replaces a part of the module, such as a package-level variable, with a fake.
 func (h *Harness) DisableReplay() { h.recordedBytes = maxRecordedBytes }
 
-// runHandler runs handler against host, and records the invocation if a build has asked for that.
-func (h *Harness) runHandler(
-	handler *guest.Handler, host *transaction, input *guest.Input, request []byte,
-) ([]byte, *guest.Rejection) {
+// getRecordingFile returns nil unless a build has asked for the next invocation of handler.
+func (h *Harness) getRecordingFile(handler *guest.Handler) *os.File {
 	file, err := openRecording()
 	if err != nil {
 		h.t.Fatalf("sdktest: %v", err)
 	}
 	// Harness.Run has no name, and no counterpart in the compiled module.
-	if file == nil || handler.Name == "" || h.recordedBytes >= maxRecordedBytes {
+	if handler.Name == "" || h.recordedBytes >= maxRecordedBytes {
+		return nil
+	}
+	return file
+}
+
+// runHandler runs handler against host, and records the invocation if a build has asked for that.
+func (h *Harness) runHandler(
+	handler *guest.Handler, host *transaction, input *guest.Input, request []byte,
+) ([]byte, *guest.Rejection) {
+	file := h.getRecordingFile(handler)
+	if file == nil {
 		return handler.Invoke(h.newCall(host, input), request)
 	}
-	manifestHash := sha256.Sum256(h.program.EncodeManifest())
+	if h.manifestHash == nil {
+		hash := sha256.Sum256(h.program.EncodeManifest())
+		h.manifestHash = hash[:]
+	}
 	recorder := &recordingHost{transaction: host}
-	result, rejection := handler.Invoke(h.newCall(recorder, input), request)
+	// The handler may change the byte slices of its request, which alias the encoding.
+	result, rejection := handler.Invoke(h.newCall(recorder, input), slices.Clone(request))
 	if host.violation != "" {
 		// The host has ended the handler, so the last call has no answer to repeat.
 		return result, rejection
 	}
 	invocation := recording.Invocation{
-		TestName: h.t.Name(), ManifestHash: manifestHash[:], HandlerName: handler.Name, Request: request,
+		TestName: h.t.Name(), ManifestHash: h.manifestHash, HandlerName: handler.Name, Request: request,
 		Seed: input.Seed[:], CommandID: input.CommandID[:], UnixNanos: input.UnixNanos, Calls: recorder.calls, Result: result,
 		Caller:                 encodeCaller(host.caller),
 		ExpiryFloorUnixSeconds: h.expiry.floorUnixSeconds,
@@ -56,7 +70,10 @@ func (h *Harness) runHandler(
 		invocation.RejectionCode, invocation.RejectionMessage = rejection.Code, rejection.Message
 	}
 	line, err := json.Marshal(invocation)
-	if err == nil {
+	if host.recordedLines[string(line)] {
+		return result, rejection
+	}
+	if host.recordedLines[string(line)] = true; err == nil {
 		// One Write is atomic with respect to those of parallel tests.
 		_, err = file.Write(append(line, '\n'))
 	}

@@ -41,6 +41,8 @@ type transaction struct {
 	// mayScanIndexes is set for the query of a client, and stays so in its callees.
 	mayScanIndexes bool
 	indexScanCount int
+	// recordedLines is shared by the runs of one invocation, so that the build repeats equal ones once.
+	recordedLines map[string]bool
 
 	entities map[string]bool
 	// writes holds nil for a deleted row.

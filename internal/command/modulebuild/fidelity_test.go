@@ -1,6 +1,8 @@
 package modulebuild
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -104,5 +106,27 @@ func TestBuildRefusesAnIndirectWriteThatTheSandboxWouldMiss(t *testing.T) {
 	} {
 		_, err := CompileWasm(t.Context(), writeKeyedModule(t, "sync", declarations, "alias := state; "+statement+`; return ""`))
 		require.ErrorContains(t, err, "changes the package-level state example.com/external.state", declarations)
+	}
+}
+
+// The analysis does not follow reflection, and the sandbox checks no variable beside this sync.Once.
+func TestOneCallInATestShowsAWriteToUncheckedState(t *testing.T) {
+	t.Parallel()
+	const declarations = `import "sync"
+		type sequence struct { once sync.Once; last *int64 }
+		var state sequence
+		func (s *sequence) getLast() reflect.Value { s.once.Do(func() { s.last = new(int64) }); return reflect.ValueOf(&s.last).Elem().Elem() }
+		var steps = []func(reflect.Value){func(last reflect.Value) { last.SetInt(last.Int() + 1) }, func(last reflect.Value) { last.SetInt(1) }}`
+	for stepIndex, isCounter := range []bool{true, false} {
+		directory := writeKeyedModule(t, "reflect", declarations,
+			fmt.Sprintf(`last := state.getLast(); steps[%d](last); return string(rune('a' + last.Int()))`, stepIndex))
+		writeSource(t, directory, "main_test.go", strings.Replace(keyedTestSource, "range 3", "range 1", 1))
+		_, replayedCount, err := BuildAndReplayTests(t.Context(), directory)
+		if isCounter {
+			require.ErrorContains(t, err, "TestInsert: handler insert behaves differently in the sandbox")
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, 1, replayedCount)
+		}
 	}
 }
