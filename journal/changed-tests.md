@@ -1149,3 +1149,9 @@ These follow [the rule](bugs/other_owner_inherits_dependent_mark.md) that a writ
 |---|---|
 | `TestUpdatedDependentWithoutANewOwnerIsDeleted` is replaced by `TestKeptDependentIsDeletedOnceItsHandlerOrItsOwnTimePermits`, and the written case of `TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished` expects the row in the end | **The opposite result for a written row.** That deletion was the bug, since the write can be for a new owner. An unwritten row, and one with its own time, must still go. |
 | `TestAnswerAboutAnOwnerDoesNotDeleteADependentThatWasWrittenSince` and `TestLockedOwnerKeepsAWrittenDependent` are deleted | They ordered the message about an owner, which no longer exists. |
+
+## The deletion of a backup of old disks
+
+| Change | Reason |
+|---|---|
+| `TestRestoreRefusesABackupOfDisksOlderThanTheArchive` requires that `backup delete` refuses that backup, and then adds `--cluster-is-gone` | The deletion only makes the last restore choose the earlier backup. It is [refused now](bugs/delete_trusts_lagging_archive.md), rightly: the old disks have served, and `--no-roll-forward` restores that history. A model that did not write the refusal made this change. The other assertions are the same. |
