@@ -136,7 +136,7 @@ type IndexPage[Row any] struct {
 // cursor is empty, or the NextCursor of the previous page. The rows do not count as accessed entities.
 //
 // Only a query can scan. It fails as unavailable, and never sees a partial page, while a partition is down or
-// builds the index. Each partition is read at one moment, but not all at the same one.
+// builds the index. All scans and reads of one query see one snapshot of all partitions.
 func (i *Index[Row]) Scan(ctx *Context, keys Range, cursor string) IndexPage[Row] {
 	start, end, limit := keys.resolveBounds("index", i.name)
 	var page IndexPage[Row]
