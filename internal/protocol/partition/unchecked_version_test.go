@@ -180,3 +180,29 @@ func TestBarReturnsOnceItsSegmentIsReadable(t *testing.T) {
 	c.RunFor(20 * time.Second)
 	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
 }
+
+// scriptedLossClient returns one element of results for each search, as if the other segments were unreadable, and then none.
+type scriptedLossClient struct {
+	checkpoint.ArchiveClient
+	results [][]ledger.LostDecision
+}
+
+func (c *scriptedLossClient) ListLostDeployments(context.Context, ledger.End, int64) (deployments []ledger.LostDecision, _ error) {
+	if len(c.results) > 0 {
+		deployments, c.results = c.results[0], c.results[1:]
+	}
+	return deployments, ledger.ErrUnreadableLoss
+}
+
+func TestPartialReadsKeepTheUnionOfTheirBars(t *testing.T) {
+	c, _, kept := loseRequiringDeployment(t)
+	bar := []ledger.LostDecision{{Target: "01", Module: kept.GetCommand().Module, Required: []string{"table account/notes"}}}
+	otherBars := []ledger.LostDecision{{Target: "02", Module: "second", Required: bar[0].Required}, {Target: "03", Module: "third", Required: bar[0].Required}}
+	for _, results := range [][][]ledger.LostDecision{{nil, nil, bar, otherBars}, {nil, nil, otherBars, bar}, {bar}} {
+		c.archive.Client = &scriptedLossClient{c.archive.Client, results}
+		gate := c.group.getLeader().readiness.Versions
+		*gate = versiongate.Gate{Replica: gate.Replica, ColdStart: gate.ColdStart}
+		c.RunFor(20 * time.Second)
+		require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
+	}
+}

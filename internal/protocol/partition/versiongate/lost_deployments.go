@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -33,7 +34,7 @@ const (
 type lostDeployments struct {
 	epochID        uint64
 	sinceUnixNanos int64
-	// bars are the deployments with Module.Required.
+	// bars are the deployments with Module.Required that any read has found.
 	bars                         []ledger.LostDecision
 	isReading, isRead, hasFailed bool
 	unreadableCount              int
@@ -106,11 +107,9 @@ func (g *Gate) readLostDeployments(lost *lostDeployments) {
 			}
 			if g.GetMachine() == nil {
 				lost.hasFailed = true
-			} else if err == nil || lost.unreadableCount >= maxUnreadableCount {
-				lost.isRead = true
-				if bars := g.selectBars(deployments); err == nil || len(bars) > len(lost.bars) {
-					lost.bars = bars
-				}
+			} else {
+				lost.isRead = err == nil || lost.unreadableCount >= maxUnreadableCount
+				lost.bars = g.appendBars(lost.bars, deployments)
 			}
 			if lost.hasFailed {
 				doublingCount := min(max(lost.unreadableCount-maxUnreadableCount, 0), maxDelayDoublings)
@@ -120,14 +119,14 @@ func (g *Gate) readLostDeployments(lost *lostDeployments) {
 	})
 }
 
-// selectBars adds the manifests of the versions whose staging the history has kept.
-func (g *Gate) selectBars(deployments []ledger.LostDecision) (bars []ledger.LostDecision) {
+// appendBars appends the deployments with Module.Required that bars lacks. It adds the manifests of the versions whose staging the history has kept.
+func (g *Gate) appendBars(bars, deployments []ledger.LostDecision) []ledger.LostDecision {
 	for _, deployment := range deployments {
 		codeHash, _ := hex.DecodeString(deployment.Target) // The ledger has encoded it.
 		if staged := g.GetMachine().GetModules().GetVersion(codeHash); staged != nil {
 			deployment.Module, deployment.Required = staged.Manifest.Module, staged.Manifest.Required
 		}
-		if len(deployment.Required) > 0 {
+		if len(deployment.Required) > 0 && !slices.ContainsFunc(bars, func(bar ledger.LostDecision) bool { return bar.Target == deployment.Target }) {
 			bars = append(bars, deployment)
 		}
 	}
