@@ -191,6 +191,8 @@ type PartitionStatus struct {
 	NonVoter *NonVoter `json:"non_voter,omitempty"`
 	// Serving is true if the replica that answered leads and admits commands.
 	Serving bool `json:"serving"`
+	// UnavailableReason says what a leader waits for before it admits commands, such as the archive after a cold start.
+	UnavailableReason string `json:"unavailable_reason,omitempty"`
 	// Error is set if no replica answered. The remaining fields are then unknown: zero here, and absent from JSON.
 	Error string `json:"error,omitempty"`
 	// HaltReason is set if the partition has stopped serving.

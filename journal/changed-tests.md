@@ -1155,3 +1155,11 @@ These follow [the rule](bugs/other_owner_inherits_dependent_mark.md) that a writ
 | Change | Reason |
 |---|---|
 | `TestRestoreRefusesABackupOfDisksOlderThanTheArchive` requires that `backup delete` refuses that backup, and then adds `--cluster-is-gone` | The deletion only makes the last restore choose the earlier backup. It is [refused now](bugs/delete_trusts_lagging_archive.md), rightly: the old disks have served, and `--no-roll-forward` restores that history. A model that did not write the refusal made this change. The other assertions are the same. |
+
+## Slow archives and lost deployments
+
+| Change | Reason |
+|---|---|
+| `TestArchiveThatIsEquallySlowForAllNodesMovesNoLeader` requires what it expected to fail. Its nodes report a check of the lease that takes a third of a write | The simulated nodes had no such check. A third is what the S3 mock shows. The latencies and the limit are unchanged. |
+| The expected failure `unreadable_deployment_bars_nothing` left `TestBarReturnsOnceItsSegmentIsReadable` | That test's client fails the whole search, so no record could help. Two tests now damage the real segments: one with the record, and the expected failure without it. |
+| `archiver_memory_test.go` compares `GetWriteDuration` with `StallTimeout` | That was the body of `IsStalled`. |

@@ -152,6 +152,8 @@ func describePartitionState(partition client.PartitionStatus) string {
 		state = "halted: " + partition.HaltReason
 	case partition.Serving:
 		state = "serving"
+	case partition.UnavailableReason != "":
+		state += ": " + partition.UnavailableReason
 	}
 	for _, outbox := range partition.Outboxes {
 		if outbox.Paused {

@@ -22,6 +22,6 @@ usually no segment. After `--until`, it is all that was discarded; that time was
 
 Later faults of this fix are [`send_reaches_barred_version`](send_reaches_barred_version.md), [`restarted_leader_waits_for_archive`](restarted_leader_waits_for_archive.md) and [`empty_mount_lifts_bar`](empty_mount_lifts_bar.md).
 
-**Not covered.** A partition that had not archived the activation cannot know it. Neither can one [whose segment with it is unreadable](unreadable_deployment_bars_nothing.md). Sends and timers that the version had accepted still run. No money leaves on any of these, as before.
+**Not covered.** A deployment of the fourth release is unknown to a partition that had not archived it, or [whose segment with it is unreadable](unreadable_deployment_bars_nothing.md). Sends and timers that the version had accepted still run. No money leaves on any of these, as before.
 
 **Tests.** `TestVersionThatALostDeploymentBarsTakesNoCommand` and `TestBarOfALostDeploymentOutlastsAColdStartAndEndsWithTheRelease` in `internal/protocol/partition`; `TestLostPaymentWaitsForTheRepeatOfALostDeployment` in `e2e`.

@@ -15,4 +15,7 @@ whether the key is new, and so refuses any new secret before it overwrites their
 **Tried:** A node of a group of one or two replicas exits if the membership lists a key that it lacks. On two real nodes with new keys and a new `cluster_secret`, the node then exited with the remedy, and no command succeeded.
 Without the change, commands succeeded and their proofs timed out. The remedy is the same, so the exit only widens the stall, also to the node's other groups, and makes it permanent if the old key is gone. It was discarded.
 
+**No fix is possible on the nodes.** A verifier needs the signatures of a majority of the last membership, which in such a group includes the replaced key. That key is in no config or data directory, and no process that has it can still run,
+since this build refuses peers of those releases. Only its holder can supply it, or the audit authority can found a new membership, as a restore does.
+
 **Test:** `TestKnownBugGroupOfTwoHasNoProofsUntilAReplacedKeyReturns` in `internal/protocol/partition` has the expected failure, and asserts that remedy.

@@ -2028,6 +2028,8 @@ type PartitionStatus struct {
 	FenceUnixNanos      int64                  `protobuf:"varint,8,opt,name=fence_unix_nanos,json=fenceUnixNanos,proto3" json:"fence_unix_nanos,omitempty"`
 	// Whether the responder leads and admits commands.
 	Serving bool `protobuf:"varint,9,opt,name=serving,proto3" json:"serving,omitempty"`
+	// Why a leader admits no command, unless halt_reason is set.
+	UnavailableReason string `protobuf:"bytes,250,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
 	// Why the partition has stopped serving; empty if it has not.
 	HaltReason          string         `protobuf:"bytes,10,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	LockCount           uint64         `protobuf:"varint,11,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
@@ -2161,6 +2163,13 @@ func (x *PartitionStatus) GetServing() bool {
 		return x.Serving
 	}
 	return false
+}
+
+func (x *PartitionStatus) GetUnavailableReason() string {
+	if x != nil {
+		return x.UnavailableReason
+	}
+	return ""
 }
 
 func (x *PartitionStatus) GetHaltReason() string {
@@ -3281,7 +3290,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xe9\v\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x99\f\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -3292,7 +3301,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x0elog_unix_nanos\x18\x06 \x01(\x03R\flogUnixNanos\x123\n" +
 	"\x16dedup_floor_unix_nanos\x18\a \x01(\x03R\x13dedupFloorUnixNanos\x12(\n" +
 	"\x10fence_unix_nanos\x18\b \x01(\x03R\x0efenceUnixNanos\x12\x18\n" +
-	"\aserving\x18\t \x01(\bR\aserving\x12\x1f\n" +
+	"\aserving\x18\t \x01(\bR\aserving\x12.\n" +
+	"\x12unavailable_reason\x18\xfa\x01 \x01(\tR\x11unavailableReason\x12\x1f\n" +
 	"\vhalt_reason\x18\n" +
 	" \x01(\tR\n" +
 	"haltReason\x12\x1d\n" +

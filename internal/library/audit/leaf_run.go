@@ -64,3 +64,18 @@ func SplitRun(run []byte) ([][]byte, error) {
 	}
 	return leaves, nil
 }
+
+// ListLeavesOfKind returns the fixed fields of the leaves in run that have kind. It stops at a length that SplitRun refuses.
+func ListLeavesOfKind(run []byte, kind LeafKind) (leaves []*Leaf) {
+	for len(run) > 0 {
+		offset, length := readFirstLength(run)
+		if length < shortLeafBytes || offset+length > len(run) {
+			break
+		}
+		if LeafKind(run[offset+1]) == kind {
+			leaves = append(leaves, parseFixedFields(run[offset:]))
+		}
+		run = run[offset+length:]
+	}
+	return leaves
+}

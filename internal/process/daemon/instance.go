@@ -219,7 +219,8 @@ func (i *instance) startNode() error {
 		ReadDiskUsage:         newDiskUsageReader(i.config.DataDirectory, i.store.SumRetainedLogBytes),
 		GetAbsenceCount:       i.transport.GetAbsenceCount,
 		GetArchiveLeaseExpiry: i.successors.GetLeaseExpiry, IsAwaitingArchiveCheck: i.successors.IsAwaitingCheck,
-		HasServingRecord: i.successors.HasServingRecord, Backups: i.backups.getLocation(), ArchiveAccessScores: &i.accessScores,
+		GetArchiveCheckDuration: i.successors.GetCheckDuration,
+		HasServingRecord:        i.successors.HasServingRecord, Backups: i.backups.getLocation(), ArchiveAccessScores: &i.accessScores,
 	}
 	i.configureClock(&nodeConfig)
 	i.telemetry.configureNode(&nodeConfig)

@@ -77,7 +77,7 @@ func TestLeadersOfANodeShareABudgetForUnwrittenSegments(t *testing.T) {
 	}
 	scheduler.RunFor(checkpoint.StallTimeout + time.Second)
 	for _, archiver := range archivers {
-		require.True(t, archiver.IsStalled(), "a leader that waits for memory must give way too")
+		require.GreaterOrEqual(t, archiver.GetWriteDuration(), checkpoint.StallTimeout, "a leader that waits for memory must give way too")
 	}
 	writeErr = nil
 	scheduler.RunFor(4 * writeDuration)

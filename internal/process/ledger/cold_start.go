@@ -45,36 +45,58 @@ func (a *Archive) FindAcceptedLoss(ctx context.Context, partition group.ID, epoc
 // in ascending order of epoch. It fails for a location that lacks end, unless that proves a loss all the same.
 func (a *Archive) ListTails(ctx context.Context, end End, cluster *config.Cluster) (tails []Tail, _ error) {
 	err := a.usePinned(ctx, func(pinned *Archive) error {
-		tails = nil
-		if _, err := pinned.refuseForeign(ctx, cluster, end.Index == 0); err != nil {
-			return err
-		}
-		acceptedID, err := pinned.FindAcceptedLoss(ctx, end.Partition, end.Epochs)
-		if err != nil {
-			return err
-		}
-		epochIDs, err := pinned.listNumbers(ctx, getPartitionPrefix(end.Partition), "/")
-		if err != nil {
-			return err
-		}
-		// The epoch that has archived end has passed this comparison with all earlier ones.
-		firstID := max(FindArchivingEpoch(end.Epochs, end.Index), acceptedID)
-		for _, epochID := range epochIDs {
-			if epochID < firstID || epochID == end.Epochs[len(end.Epochs)-1].Id {
-				continue
-			}
-			if tail, found, err := pinned.findTail(ctx, end, epochID, cluster); err != nil {
+		var endErr error
+		err := pinned.runDistinctReads(ctx,
+			func() error {
+				_, err := pinned.refuseForeign(ctx, cluster, end.Index == 0)
 				return err
-			} else if found {
-				tails = append(tails, tail)
-			}
+			},
+			func() (err error) {
+				tails, err = pinned.findTails(ctx, end, cluster)
+				return err
+			},
+			func() error {
+				endErr = pinned.CheckEnd(ctx, end)
+				return nil
+			})
+		if err != nil || slices.ContainsFunc(tails, func(tail Tail) bool { return tail.Entry == nil }) {
+			return err
 		}
-		if slices.ContainsFunc(tails, func(tail Tail) bool { return tail.Entry == nil }) {
-			return nil
-		}
-		return pinned.CheckEnd(ctx, end)
+		return endErr
 	})
 	return tails, err
+}
+
+func (a *Archive) findTails(ctx context.Context, end End, cluster *config.Cluster) (tails []Tail, _ error) {
+	var (
+		acceptedID uint64
+		epochIDs   []uint64
+	)
+	err := a.runDistinctReads(ctx,
+		func() (err error) {
+			acceptedID, err = a.FindAcceptedLoss(ctx, end.Partition, end.Epochs)
+			return err
+		},
+		func() (err error) {
+			epochIDs, err = a.listNumbers(ctx, getPartitionPrefix(end.Partition), "/")
+			return err
+		})
+	if err != nil {
+		return nil, err
+	}
+	// The epoch that has archived end has passed this comparison with all earlier ones.
+	firstID := max(FindArchivingEpoch(end.Epochs, end.Index), acceptedID)
+	for _, epochID := range epochIDs {
+		if epochID < firstID || epochID == end.Epochs[len(end.Epochs)-1].Id {
+			continue
+		}
+		if tail, found, err := a.findTail(ctx, end, epochID, cluster); err != nil {
+			return nil, err
+		} else if found {
+			tails = append(tails, tail)
+		}
+	}
+	return tails, nil
 }
 
 // findTail reads no object unless the segments' names reach beyond end.

@@ -9,7 +9,8 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
-// obsoleteRecordPattern matches the records that earlier releases kept beside the ledger. Nothing reads them.
+// obsoleteRecordPattern matches the records that earlier releases kept beside the ledger. One that
+// is unreadable must stop neither a rekey nor a repair. That includes those of requiring_versions.go, which only repeat segments.
 var obsoleteRecordPattern = regexp.MustCompile(`^ledger/(scopes|resolutions|pauses|versions)/`)
 
 // IsUnreadableObsoleteRecord reports whether name is such a record that no current or retired key decrypts.

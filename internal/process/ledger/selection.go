@@ -42,10 +42,12 @@ func (a *Archive) readAllLineages(ctx context.Context, partition group.ID) ([]*L
 		return nil, err
 	}
 	lineages := make([]*Lineage, len(epochIDs))
-	for index, epochID := range epochIDs {
-		if lineages[index], err = a.readEpochLineage(ctx, partition, epochID); err != nil {
-			return nil, err
-		}
+	err = a.runReads(ctx, len(epochIDs), func(index int) (err error) {
+		lineages[index], err = a.readEpochLineage(ctx, partition, epochIDs[index])
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	return lineages, a.inferRestoreTimes(ctx, lineages)
 }

@@ -139,6 +139,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 	}
 	status := client.PartitionStatus{
 		Serving:             report.Serving,
+		UnavailableReason:   report.UnavailableReason,
 		HaltReason:          report.HaltReason,
 		Epoch:               report.Epoch,
 		AppliedIndex:        report.AppliedIndex,

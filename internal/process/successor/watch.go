@@ -52,6 +52,8 @@ type Watch struct {
 	lastCheckStart, leaseExpiry, nextLogTime latestUptime
 	// isUnserved is true until RecordServing has succeeded.
 	isUnserved atomic.Bool
+	// checkNanos is the duration of the last successful check.
+	checkNanos atomic.Int64
 }
 
 // latestUptime never decreases, since checks end in any order. It is safe for concurrent use.
@@ -69,6 +71,9 @@ func (w *Watch) getSupersededPath() string { return w.configPath + supersededSuf
 
 // GetLeaseExpiry returns the uptime at which the archive lease ends.
 func (w *Watch) GetLeaseExpiry() time.Duration { return w.leaseExpiry.getUptime() }
+
+// GetCheckDuration returns how long the last renewal of the lease took, or 0.
+func (w *Watch) GetCheckDuration() time.Duration { return time.Duration(w.checkNanos.Load()) }
 
 // IsAwaitingCheck reports whether the node must answer nothing.
 func (w *Watch) IsAwaitingCheck() bool {
@@ -118,6 +123,7 @@ func (w *Watch) check(ctx context.Context) error {
 	case errors.Is(err, ErrSuperseded):
 		return w.storeVerdict(err)
 	case err == nil:
+		w.checkNanos.Store(int64(w.getUptime() - start))
 		w.leaseExpiry.advanceTo(start + config.ArchiveLeaseDuration)
 	case !errors.Is(err, context.Canceled) && w.getUptime() >= w.nextLogTime.getUptime():
 		w.nextLogTime.advanceTo(w.getUptime() + config.ArchiveLeaseDuration)

@@ -71,7 +71,8 @@ type testCluster struct {
 	// machines is indexed by node ID.
 	machines []*machine
 	// newArchive, if set, returns the archive of each process that starts.
-	newArchive func(*machine) *checkpoint.Archive
+	newArchive              func(*machine) *checkpoint.Archive
+	getArchiveCheckDuration func() time.Duration
 	// backups, if set, is where the nodes write backups.
 	backups *export.Location
 	// addedDelay lengthens the transit of each message.
@@ -151,7 +152,8 @@ func (m *machine) startProcess() {
 		Loader: cmp.Or[execution.Loader](c.loader, emptyModule{}), VerifyArtifact: func(*wire.Artifact) error { return nil },
 		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
 		GatewayClient: simgateway.New(c.scheduler), OnFault: m.reportFault, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
-		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck }, Archive: archive, Backups: c.backups, ReadCPUShares: m.readCPUShares,
+		GetArchiveCheckDuration: c.getArchiveCheckDuration,
+		IsAwaitingArchiveCheck:  func() bool { return m.isAwaitingArchiveCheck }, Archive: archive, Backups: c.backups, ReadCPUShares: m.readCPUShares,
 	})
 	require.NoError(c.t, err)
 	m.Start()

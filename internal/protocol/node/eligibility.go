@@ -22,7 +22,7 @@ type leaderEligibility struct {
 
 type eligibilityState struct {
 	isIneligible bool
-	// isArchiveStalledAlone is true while the replica cannot write a segment, although another has reached the archive.
+	// isArchiveStalledAlone is true while the replica cannot write a segment, although another could.
 	isArchiveStalledAlone bool
 }
 
@@ -45,9 +45,11 @@ func (e *leaderEligibility) updateLeaderEligibility() {
 
 // updateArchiveStall sets state.isArchiveStalledAlone, which then lasts as long as the stall.
 func (e *leaderEligibility) updateArchiveStall(hosted *directory.Hosted, state *eligibilityState) {
-	hasAccess := func(id group.NodeID) bool { return e.gossiper.GetHeartbeat(id).GetHasArchiveAccess() }
+	isFaster := func(id group.NodeID) bool {
+		return isFasterWriter(e.gossiper.GetHeartbeat(id), hosted.Partition.GetArchiving().GetArchiveWait())
+	}
 	wasStalledAlone := state.isArchiveStalledAlone
-	state.isArchiveStalledAlone = hosted.IsArchiveStalled() && (wasStalledAlone || slices.ContainsFunc(hosted.Entry.GetReplicas(), hasAccess))
+	state.isArchiveStalledAlone = hosted.IsArchiveStalled() && (wasStalledAlone || slices.ContainsFunc(hosted.Entry.GetReplicas(), isFaster))
 	if state.isArchiveStalledAlone && !wasStalledAlone {
 		e.logger.Warn("declining leadership because this node cannot write to the archive", "partition", hosted.Entry.ID)
 	}

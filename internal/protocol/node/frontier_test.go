@@ -23,7 +23,6 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // archivedCluster has an archive that accepts segments, and stores nothing.
@@ -64,6 +63,8 @@ func (c *archivedCluster) startWithArchive(t *testing.T, cluster *config.Cluster
 			},
 		}
 	}
+	// A check of the lease has about a third of the requests of a segment's write.
+	c.getArchiveCheckDuration = func() time.Duration { return c.addedLatency / 3 }
 	c.startMachines()
 }
 
@@ -171,7 +172,17 @@ func TestArchiveThatIsEquallySlowForAllNodesMovesNoLeader(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkLeader(checkpoint.StallTimeout/2))
-	knownbug.ExpectFailure(t, "slow_archive_moves_leaders", func() error { return checkLeader(checkpoint.StallTimeout + 2*time.Second) })
+	require.NoError(t, checkLeader(checkpoint.StallTimeout+2*time.Second))
+}
+
+func TestLeaderThatLosesASlowArchiveHandsOver(t *testing.T) {
+	c := &archivedCluster{}
+	c.startWithArchive(t, newClusterConfig())
+	c.deployModule()
+	c.scheduler.RunFor(10 * time.Second)
+	c.addedLatency, c.isFailing = checkpoint.StallTimeout+2*time.Second, func(id group.NodeID) bool { return id == 1 }
+	c.machines[1].requireSuccess(c.newCommand())
+	require.True(t, c.scheduler.RunUntil(5*c.addedLatency, func() bool { return c.machines[3].GetLeader(0) > 1 }))
 }
 
 func TestRestartOfAllNodesKeepsThePositionOfAPartitionWithoutReplicas(t *testing.T) {

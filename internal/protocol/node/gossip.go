@@ -57,7 +57,8 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 		NodeID: n.config.ID, Loop: gossipLoop, Network: n.config.Network, Directory: n.directory, Guard: n.guard, Catalogs: n.catalogs,
 		Frontier: n.frontier, OwnRetention: time.Duration(n.config.Cluster.DedupRetention), GetUptime: n.config.GetUptime,
 		GetOwnArchiveLeaseExpiry: n.config.GetArchiveLeaseExpiry, HasServingRecord: n.config.HasServingRecord,
-		RoundTrips: n.roundTrips, HasArchiveAccess: n.hasArchiveAccess, AccessScores: n.config.ArchiveAccessScores,
+		GetArchiveCheckDuration: n.config.GetArchiveCheckDuration,
+		RoundTrips:              n.roundTrips, HasArchiveAccess: n.hasArchiveAccess, AccessScores: n.config.ArchiveAccessScores,
 		OnLeaderChange: func() {
 			n.router.NotifyLeaderChange()
 			n.frontier.SuspendDeferral()

@@ -109,6 +109,8 @@ type Config struct {
 	// GetArchiveLeaseExpiry returns the uptime until which this node's own checks of the
 	// archive exclude that a restored cluster pays. Without it, the node needs no such lease.
 	GetArchiveLeaseExpiry func() time.Duration
+	// GetArchiveCheckDuration, if set, returns how long the last successful one of those checks took.
+	GetArchiveCheckDuration func() time.Duration
 	// IsAwaitingArchiveCheck makes the node refuse commands and reads while it returns true.
 	IsAwaitingArchiveCheck func() bool
 	// HasServingRecord, if set, is passed on to the peers; see HasPeerServingRecord.

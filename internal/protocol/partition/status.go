@@ -34,7 +34,12 @@ func (p *Partition) answerStatus(r *request.Request, operation *wire.PartitionSt
 	if p.leader != nil {
 		p.leader.effects.AddToStatus(status)
 	}
-	status.Serving = p.leader != nil && p.IsReady() && p.readiness.GetUnavailableReason() == ""
+	if p.leader != nil {
+		reason := p.readiness.GetUnavailableReason()
+		if status.Serving = p.IsReady() && reason == ""; status.HaltReason == "" {
+			status.UnavailableReason = reason
+		}
+	}
 	if operation.IncludeActivity {
 		status.Activity = p.describeActivity(machine)
 	}

@@ -3,6 +3,8 @@ package partition
 import (
 	"context"
 	"errors"
+	"fmt"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -170,15 +172,53 @@ func TestBarReturnsOnceItsSegmentIsReadable(t *testing.T) {
 	gate := c.group.getLeader().readiness.Versions
 	*gate = versiongate.Gate{Replica: gate.Replica, ColdStart: gate.ColdStart}
 	c.RunFor(10 * time.Second)
+	c.archive.Client = readable
+	c.RunFor(20 * time.Second)
+	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
+}
+
+// restartWithoutLostSegments damages or deletes the discarded segments, and gives the leader the empty gate of a new process.
+func (c matchedCluster) restartWithoutLostSegments(isDamaged bool) {
+	names, err := c.store.List(c.t.Context(), "ledger/00000/0000000000000001/")
+	require.NoError(c.t, err)
+	keptIndex := c.group.getLeader().view.GetMachine().GetLineage().ListEpochs()[1].ArchivedIndex
+	for _, name := range names {
+		if path.Base(name) < fmt.Sprintf("%016x", keptIndex) {
+			continue
+		}
+		if isDamaged {
+			require.NoError(c.t, c.store.WriteEncoded(c.t.Context(), name, []byte("damaged")))
+		} else {
+			require.NoError(c.t, c.store.Delete(c.t.Context(), name))
+		}
+	}
+	gate := c.group.getLeader().readiness.Versions
+	*gate = versiongate.Gate{Replica: gate.Replica, ColdStart: gate.ColdStart}
+	c.RunFor(10 * time.Second)
+}
+
+// A partition without the segments is in the state of one that had not archived the deployment, while another had.
+func TestLostDeploymentBarsWithoutThePartitionsOwnSegment(t *testing.T) {
+	for _, isDamaged := range []bool{true, false} {
+		c, _, _ := loseRequiringDeployment(t)
+		c.restartWithoutLostSegments(isDamaged)
+		require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
+	}
+}
+
+func TestDeploymentThatTheFourthReleaseHasArchivedBarsWithoutItsSegment(t *testing.T) {
+	c, _, _ := loseRequiringDeployment(t)
+	names, err := c.store.List(t.Context(), "ledger/versions/")
+	require.NoError(t, err)
+	require.Len(t, names, 1)
+	require.NoError(t, c.store.Delete(t.Context(), names[0]))
+	c.restartWithoutLostSegments(true)
 	knownbug.ExpectFailure(t, "unreadable_deployment_bars_nothing", func() error {
 		if c.call(c.newCommand("add:a/1:a", "a/1")).Receipt != nil {
 			return errors.New("the barred version has committed a command")
 		}
 		return nil
 	})
-	c.archive.Client = readable
-	c.RunFor(20 * time.Second)
-	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
 }
 
 // scriptedLossClient returns one element of results for each search, as if the other segments were unreadable, and then none.

@@ -54,8 +54,9 @@ type Config struct {
 	OwnRetention time.Duration
 
 	GetUptime func() time.Duration
-	// GetOwnArchiveLeaseExpiry returns an uptime. It and HasServingRecord may be nil.
+	// GetOwnArchiveLeaseExpiry returns an uptime. It, GetArchiveCheckDuration and HasServingRecord may be nil.
 	GetOwnArchiveLeaseExpiry func() time.Duration
+	GetArchiveCheckDuration  func() time.Duration
 	HasServingRecord         func() bool
 	HasArchiveAccess         func() bool
 	// AccessScores may be nil.
@@ -163,6 +164,9 @@ func (g *Gossiper) sendHeartbeats(peerCount int) {
 		ProcessId: g.processID, UptimeNanos: int64(g.GetUptime()), ClockTrusted: g.Guard.IsTrusted(), Catalog: g.Catalogs.GetPosition(),
 		RelayedClaims: g.listRelayedClaims(), StallFree: g.stalls.IsStallFree(g.Loop.GetElapsed()),
 		ArchivedPositions: g.encodeFrontier(), HasArchiveAccess: g.HasArchiveAccess(), BrokenLinks: g.links.listBrokenLinks(g.Loop.GetElapsed()),
+	}
+	if g.GetArchiveCheckDuration != nil {
+		heartbeat.ArchiveCheckNanos = int64(g.GetArchiveCheckDuration())
 	}
 	for _, entry := range g.Directory {
 		if status := entry.Status.Load(); status.Leading {

@@ -299,9 +299,11 @@ type Heartbeat struct {
 	// The sender has lately read the archive, and none of its segment writes is stalled.
 	HasArchiveAccess bool `protobuf:"varint,31,opt,name=has_archive_access,json=hasArchiveAccess,proto3" json:"has_archive_access,omitempty"`
 	// The broken links that the sender has observed or heard of. Earlier releases than the fifth neither report nor relay them.
-	BrokenLinks   []*BrokenLink `protobuf:"bytes,32,rep,name=broken_links,json=brokenLinks,proto3" json:"broken_links,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BrokenLinks []*BrokenLink `protobuf:"bytes,32,rep,name=broken_links,json=brokenLinks,proto3" json:"broken_links,omitempty"`
+	// The duration of the sender's last successful check of the archive. It is 0 in earlier releases than the fifth.
+	ArchiveCheckNanos int64 `protobuf:"varint,33,opt,name=archive_check_nanos,json=archiveCheckNanos,proto3" json:"archive_check_nanos,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -416,6 +418,13 @@ func (x *Heartbeat) GetBrokenLinks() []*BrokenLink {
 		return x.BrokenLinks
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetArchiveCheckNanos() int64 {
+	if x != nil {
+		return x.ArchiveCheckNanos
+	}
+	return 0
 }
 
 // BrokenLink says that receiver gets no heartbeat from its neighbor sender, although that is up.
@@ -1353,7 +1362,7 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	" \x01(\v2\x1b.quorate.node.v1.NodeReportH\x00R\n" +
 	"nodeReport\x12G\n" +
 	"\x0eleader_changes\x18n \x01(\v2\x1e.quorate.node.v1.LeaderChangesH\x00R\rleaderChangesB\t\n" +
-	"\acontent\"\xad\x04\n" +
+	"\acontent\"\xdd\x04\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12!\n" +
@@ -1369,7 +1378,8 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\fcontact_ages\x18\x15 \x03(\rR\vcontactAges\x12-\n" +
 	"\x12archived_positions\x18\x1e \x01(\fR\x11archivedPositions\x12,\n" +
 	"\x12has_archive_access\x18\x1f \x01(\bR\x10hasArchiveAccess\x12>\n" +
-	"\fbroken_links\x18  \x03(\v2\x1b.quorate.node.v1.BrokenLinkR\vbrokenLinks\"R\n" +
+	"\fbroken_links\x18  \x03(\v2\x1b.quorate.node.v1.BrokenLinkR\vbrokenLinks\x12.\n" +
+	"\x13archive_check_nanos\x18! \x01(\x03R\x11archiveCheckNanos\"R\n" +
 	"\n" +
 	"BrokenLink\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x12\x1a\n" +

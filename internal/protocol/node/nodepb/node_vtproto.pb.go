@@ -156,6 +156,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Catalog = m.Catalog.CloneVT()
 	r.StallFree = m.StallFree
 	r.HasArchiveAccess = m.HasArchiveAccess
+	r.ArchiveCheckNanos = m.ArchiveCheckNanos
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*LeaderClaim, len(rhs))
 		for k, v := range rhs {
@@ -790,6 +791,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArchiveCheckNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveCheckNanos))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.BrokenLinks) > 0 {
 		for iNdEx := len(m.BrokenLinks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1975,6 +1983,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ArchiveCheckNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveCheckNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3249,6 +3260,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveCheckNanos", wireType)
+			}
+			m.ArchiveCheckNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveCheckNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6125,6 +6155,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveCheckNanos", wireType)
+			}
+			m.ArchiveCheckNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveCheckNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,7 +40,7 @@ type Driver struct {
 	backlogBytes          atomic.Uint64
 	backlogSinceUnixNanos atomic.Int64
 	frontierLagNanos      atomic.Int64
-	isStalled             atomic.Bool
+	waitNanos             atomic.Int64
 }
 
 // NewDriver returns the driver of a replica without a machine.
@@ -72,11 +72,14 @@ func (d *Driver) GetFrontierLag() time.Duration {
 
 // IsArchiveStalled reports whether this replica would hold up payouts as a leader, because
 // its write of a segment has exceeded checkpoint.StallTimeout. It is safe for concurrent use.
-func (d *Driver) IsArchiveStalled() bool { return d.isStalled.Load() }
+func (d *Driver) IsArchiveStalled() bool { return d.GetArchiveWait() >= checkpoint.StallTimeout }
+
+// GetArchiveWait returns how long that write, or the comparison of a cold start, has lasted. It is safe for concurrent use.
+func (d *Driver) GetArchiveWait() time.Duration { return time.Duration(d.waitNanos.Load()) }
 
 // ReplaceArchiver begins a term of leadership or, with a nil propose, another state or epoch.
 func (d *Driver) ReplaceArchiver(propose func(*corepb.Item)) {
-	d.isStalled.Store(false)
+	d.waitNanos.Store(0)
 	config := checkpoint.ArchiverConfig{
 		Archive: d.Archive, Frontier: d.Frontier, Cluster: d.Cluster, Loop: d.Loop, CheckRead: d.CheckRead,
 		Advance: d.UpdateArchive, Propose: propose, Logger: d.Logger.With("partition", d.ID),
@@ -116,7 +119,11 @@ func (d *Driver) UpdateArchive() {
 	}
 	d.backlogBytes.Store(state.BacklogBytes)
 	d.backlogSinceUnixNanos.Store(sinceUnixNanos)
-	d.isStalled.Store(d.Committed.Archive.HasOutputCommit && d.Archiver.IsStalled() || d.ColdStart.IsComparisonStalled())
+	wait := d.ColdStart.GetComparisonDuration()
+	if d.Committed.Archive.HasOutputCommit {
+		wait = max(wait, d.Archiver.GetWriteDuration())
+	}
+	d.waitNanos.Store(int64(wait))
 	d.Archiver.PublishMarked(d.Committed)
 	mayArchive := d.ColdStart.MayArchiveEpoch()
 	d.delegated.AdvanceWrite(d.GetMachine(), d.Committed, mayArchive)

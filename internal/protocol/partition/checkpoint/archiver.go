@@ -19,7 +19,7 @@ const (
 	// archiveRetryDelay follows a failed write.
 	archiveRetryDelay   = time.Second
 	archiveWriteTimeout = time.Minute
-	// StallTimeout is how long the writes of a segment may fail or hang before another replica should lead.
+	// StallTimeout is the least time for which the writes of a segment may fail or hang before another replica should lead.
 	StallTimeout = 5 * time.Second
 	// probeDuration bounds how long a deposed leader repeats a write only to learn whether it can lead again.
 	probeDuration = 10 * time.Minute
@@ -103,9 +103,12 @@ func (a *Archiver) GetPublishedIndex() uint64 { return a.publishedIndex }
 // RequestSegment makes a leader archive the entries up to index without delay.
 func (a *Archiver) RequestSegment(index uint64) { a.urgentIndex = max(a.urgentIndex, index) }
 
-// IsStalled reports whether the current segment has exceeded StallTimeout.
-func (a *Archiver) IsStalled() bool {
-	return a.isAttempted && a.config.Loop.GetElapsed()-a.firstWriteTime >= StallTimeout
+// GetWriteDuration returns how long the writes of the current segment have hung or failed, or 0.
+func (a *Archiver) GetWriteDuration() time.Duration {
+	if !a.isAttempted {
+		return 0
+	}
+	return a.config.Loop.GetElapsed() - a.firstWriteTime
 }
 
 func (a *Archiver) publishReleased() {
@@ -167,7 +170,7 @@ func (a *Archiver) AdvanceWithoutLeader(machine *core.Machine) {
 	}
 }
 
-// AdvanceAsFollower only repeats a failed write, so that IsStalled ends when the fault does.
+// AdvanceAsFollower only repeats a failed write, so that a stall ends when the fault does.
 func (a *Archiver) AdvanceAsFollower(machine *core.Machine) {
 	if a.progress.HasOutputCommit && a.config.Loop.GetElapsed() < a.probeEndTime {
 		a.startWrite(machine)
@@ -184,6 +187,9 @@ func (a *Archiver) dropSegment() {
 }
 
 func (a *Archiver) adoptSegment(machine *core.Machine, segment *auditlog.Segment, readErr error) {
+	if readErr == nil {
+		segment.RequiringVersions = listRequiringVersions(machine, segment)
+	}
 	if !a.config.CheckRead(cmp.Or(machine.Err(), readErr)) {
 		return
 	}

@@ -56,7 +56,9 @@ type archiveComparison struct {
 	epoch *corepb.Epoch
 	// Monotonic times.
 	startTime, retryTime time.Duration
-	isRunning, hasPassed bool
+	hasPassed            bool
+	// runningRead is nil unless a read of the archive runs whose result counts.
+	runningRead *archiveRead
 	// hasFailed is true if the last read has ended with an error.
 	hasFailed bool
 	// hasLoggedGap is true once the log has the arguments of 'quorate archive accept-gap'.
@@ -64,6 +66,9 @@ type archiveComparison struct {
 	// lostTail is the last archived entry that the log is known to lack, or nil.
 	lostTail *ledger.Tail
 }
+
+// archiveRead is final if it began after finalComparisonDelay. It then replaces an earlier one that still runs.
+type archiveRead struct{ isFinal bool }
 
 // findPendingComparison returns nil if the current epoch has passed the check, on this replica or by its first segment.
 func (k *Check) findPendingComparison() *archiveComparison {
@@ -87,10 +92,24 @@ func (k *Check) findPendingComparison() *archiveComparison {
 // MayArchiveEpoch reports whether this replica may write a segment of the current epoch.
 func (k *Check) MayArchiveEpoch() bool { return k.findPendingComparison() == nil }
 
+// IsAboutToPass reports whether the final read runs, and the previous one has neither failed nor found a loss.
+// The ended epoch archives nothing more by then, so other reads of its segments need not wait for that one.
+func (k *Check) IsAboutToPass() bool {
+	c := k.findPendingComparison()
+	return c != nil && c.runningRead != nil && c.runningRead.isFinal && !c.hasFailed && c.lostTail == nil
+}
+
+// GetComparisonDuration returns how long the final comparison has hung or failed, or 0.
+func (k *Check) GetComparisonDuration() time.Duration {
+	if c := k.findPendingComparison(); c != nil && c.lostTail == nil {
+		return max(k.Loop.GetElapsed()-c.startTime-finalComparisonDelay, 0)
+	}
+	return 0
+}
+
 // IsComparisonStalled reports whether this replica cannot read the archive, so that another should lead.
 func (k *Check) IsComparisonStalled() bool {
-	c := k.findPendingComparison()
-	return c != nil && c.lostTail == nil && k.Loop.GetElapsed()-c.startTime >= finalComparisonDelay+checkpoint.StallTimeout
+	return k.GetComparisonDuration() >= checkpoint.StallTimeout
 }
 
 // GetColdStartReason says why the replica may neither answer nor exchange channel batches, or is empty.
@@ -144,7 +163,8 @@ func (k *Check) AdvanceColdStartCheck() {
 		k.isHalted.Store(false)
 		return
 	}
-	if !k.Status.CaughtUp || c.isRunning || k.Loop.GetElapsed() < c.retryTime {
+	now := k.Loop.GetElapsed()
+	if !k.Status.CaughtUp || now < c.retryTime || c.runningRead != nil && (c.runningRead.isFinal || now < c.startTime+finalComparisonDelay) {
 		return
 	}
 	// Readers take the greatest epoch for the current one, so only an epoch after the lost one may replace it.
@@ -163,8 +183,10 @@ func (k *Check) compareWithArchive(c *archiveComparison, recordsLoss bool) {
 		return
 	}
 	finalTime := c.startTime + finalComparisonDelay
-	isFinal := c.epoch.Genesis || k.Loop.GetElapsed() >= finalTime
-	c.isRunning = true
+	read := &archiveRead{isFinal: c.epoch.Genesis || k.Loop.GetElapsed() >= finalTime}
+	if c.runningRead = read; !read.isFinal {
+		k.Loop.PostAfter(max(finalTime-k.Loop.GetElapsed(), 0), k.AdvanceColdStartCheck)
+	}
 	k.Archive.RunTask(comparisonTimeout, func(ctx context.Context) {
 		var (
 			tails []ledger.Tail
@@ -178,17 +200,18 @@ func (k *Check) compareWithArchive(c *archiveComparison, recordsLoss bool) {
 			tails, err = k.Archive.Client.ListTails(ctx, end, k.Cluster)
 		}
 		k.Loop.Post(func() {
-			if c.isRunning = false; k.GetMachine() == nil || k.findPendingComparison() != c {
+			if c.runningRead != read {
+				return
+			}
+			if c.runningRead = nil; k.GetMachine() == nil || k.findPendingComparison() != c {
 				return
 			}
 			k.finishComparison(c, tails, err)
 			if err != nil || c.lostTail != nil || k.GetMachine() == nil {
 				return
 			}
-			if c.hasPassed, c.retryTime = isFinal, finalTime; isFinal {
+			if c.hasPassed, c.retryTime = read.isFinal, finalTime; read.isFinal {
 				k.OnPass()
-			} else {
-				k.Loop.PostAfter(max(finalTime-k.Loop.GetElapsed(), 0), k.AdvanceColdStartCheck)
 			}
 		})
 	})

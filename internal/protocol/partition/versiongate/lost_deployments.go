@@ -1,7 +1,8 @@
 package versiongate
 
 // A restore or an accepted loss can discard a deployment whose Module.Required bars the version that is active again.
-// Every partition has logged that deployment itself, so each replica reads it from the partition's own discarded entries.
+// Every partition has logged that deployment itself, so each replica reads it from the partition's own discarded entries,
+// and from the record that the first partition to archive it has written.
 // The bar ends with a version that has the names, or with the payment hold, whose release needs an operator's decision.
 
 import (
@@ -58,7 +59,7 @@ func (g *Gate) findLoss() (sinceUnixNanos int64, isKnown bool) {
 // It reports whether commands must wait for a search that other replicas may have finished. It can drop the machine.
 func (g *Gate) AdvanceSearch() (isBehind bool) {
 	lost, isAwaited := g.findPendingSearch()
-	if lost != nil && !lost.isReading && g.ColdStart.MayArchiveEpoch() {
+	if lost != nil && !lost.isReading && (g.ColdStart.MayArchiveEpoch() || g.ColdStart.IsAboutToPass()) {
 		g.readLostDeployments(lost)
 	}
 	return isAwaited && (lost.hasFailed || !lost.followsComparison)
@@ -96,9 +97,15 @@ func (g *Gate) readLostDeployments(lost *lostDeployments) {
 		return
 	}
 	lost.isReading = true
+	isEarly := !g.ColdStart.MayArchiveEpoch()
 	g.Archive.RunTask(readTimeout, func(ctx context.Context) {
 		deployments, err := g.Archive.Client.ListLostDeployments(ctx, end, lost.sinceUnixNanos-int64(lossStartMargin))
 		g.Loop.Post(func() {
+			// The comparison reports and awaits a faulty archive. A failure beside it must not count toward maxUnreadableCount.
+			if err != nil && isEarly {
+				lost.isReading = false
+				return
+			}
 			if err != nil && !lost.hasFailed {
 				g.Logger.Warn("cannot search the archive for lost deployments", "partition", g.ID, "error", err)
 			}
