@@ -18,7 +18,7 @@ import (
 )
 
 // ComparisonStage is how far the comparison with one peer has come in the current epoch.
-type ComparisonStage int
+type ComparisonStage uint8
 
 // The stages, in order.
 const (

@@ -10,10 +10,10 @@ import (
 
 // Summary describes one channel after one entry.
 type Summary struct {
-	Peer         group.ID
 	SentSequence uint64
 	Received     *corepb.ChannelCursor
 	PeerEpoch    uint64
+	Peer         group.ID
 	Mismatch     bool
 	Stage        ComparisonStage
 }

@@ -62,6 +62,9 @@ type channel struct {
 	isChanged bool
 }
 
+// emptyCursor is the sent cursor of every channel without a message. It never changes.
+var emptyCursor = &corepb.ChannelCursor{}
+
 type channelCursors struct{ sent, acknowledged, received cursor }
 
 func (c *channel) getCursors() *channelCursors {
@@ -102,7 +105,9 @@ func NewTable(base state.Base, epochs *lineage.Lineage) Table {
 func (t *Table) Load() error {
 	t.store.Scan([]byte{state.ChannelPrefix}, []byte{state.ChannelPrefix + 1}, func(key, value []byte) bool {
 		loaded := &channel{}
-		t.store.DecodeRecord(key, value, loaded)
+		if t.store.DecodeRecord(key, value, loaded); loaded.Sent != nil && loaded.Sent.SizeVT() == 0 {
+			loaded.Sent = emptyCursor
+		}
 		if t.addChannel(loaded); loaded.Mismatch {
 			t.mismatchedPeers = append(t.mismatchedPeers, group.ID(loaded.Peer))
 		}
@@ -134,7 +139,7 @@ func (t *Table) changeChannel(peer group.ID) *channel {
 	if t.GetChannel(peer) == nil {
 		// The sent cursor keeps the stored record from being empty.
 		created := &channel{}
-		created.Peer, created.Sent = uint32(peer), &corepb.ChannelCursor{}
+		created.Peer, created.Sent = uint32(peer), emptyCursor
 		t.addChannel(created)
 	}
 	changed := t.byPeer[peer]

@@ -4,6 +4,7 @@ package lineage
 import (
 	"encoding/binary"
 	"slices"
+	"unique"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -17,9 +18,10 @@ type Lineage struct {
 	epochs []*corepb.Epoch
 	// lastIndexByTerm holds each EndedTerm: at most one for each election.
 	lastIndexByTerm map[termID]uint64
-	// encodedEpochEnds caches EncodeEpochEnds. peerEpochEnds has the last that each peer has sent.
+	// encodedEpochEnds caches EncodeEpochEnds. peerEpochEnds has the last that each peer has sent, by its ID.
+	// They are interned, since each of a node's replicas has those of all partitions.
 	encodedEpochEnds []byte
-	peerEpochEnds    map[group.ID][]byte
+	peerEpochEnds    []unique.Handle[string]
 
 	partition group.ID
 	metadata  *corepb.Metadata

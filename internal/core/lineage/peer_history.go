@@ -6,9 +6,9 @@ package lineage
 // the first message of its new one. Each then recognizes the lost positions of all the others.
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
+	"unique"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -41,7 +41,7 @@ func (l *Lineage) EncodeEpochEnds() []byte {
 }
 
 func (l *Lineage) loadPeerEpochEnds() {
-	l.peerEpochEnds = map[group.ID][]byte{}
+	l.peerEpochEnds = nil
 	l.store.Scan([]byte{state.PeerEpochEndsPrefix}, []byte{state.PeerEpochEndsPrefix + 1}, func(_, encoded []byte) bool {
 		l.indexPeerEpochEnds(encoded)
 		return true
@@ -54,7 +54,19 @@ func (l *Lineage) indexPeerEpochEnds(encoded []byte) {
 		l.store.RecordFault(fmt.Errorf("the epoch ends of a peer of partition %d are malformed", l.partition))
 		return
 	}
-	l.peerEpochEnds[ends[0].Partition] = bytes.Clone(encoded)
+	for len(l.peerEpochEnds) <= int(ends[0].Partition) {
+		l.peerEpochEnds = append(l.peerEpochEnds, noEpochEnds)
+	}
+	l.peerEpochEnds[ends[0].Partition] = unique.Make(string(encoded))
+}
+
+var noEpochEnds = unique.Make("")
+
+func (l *Lineage) getPeerEpochEnds(peer group.ID) string {
+	if int(peer) >= len(l.peerEpochEnds) {
+		return ""
+	}
+	return l.peerEpochEnds[peer].Value()
 }
 
 // RecordPeerEpochEnds precedes the messages of a batch of the peer's newest epoch.
@@ -62,7 +74,7 @@ func (l *Lineage) RecordPeerEpochEnds(batch *corepb.ChannelBatch) {
 	if len(batch.EpochEnds) == 0 || !version.DeciderReceipts.AppliesAt(l.metadata.Version) {
 		return
 	}
-	if !bytes.Equal(l.peerEpochEnds[group.ID(batch.Sender)], batch.EpochEnds) {
+	if l.getPeerEpochEnds(group.ID(batch.Sender)) != string(batch.EpochEnds) {
 		l.store.Set([]byte{state.PeerEpochEndsPrefix, byte(batch.Sender >> 8), byte(batch.Sender)}, batch.EpochEnds)
 		l.indexPeerEpochEnds(batch.EpochEnds)
 	}
@@ -71,7 +83,7 @@ func (l *Lineage) RecordPeerEpochEnds(batch *corepb.ChannelBatch) {
 // isLostOnPeer reports whether another partition has said that it lacks position.
 func (l *Lineage) isLostOnPeer(position session.Position) bool {
 	var buffer [4]session.Position
-	ends, _ := session.DecodeInto(buffer[:0], l.peerEpochEnds[position.Partition]) // indexPeerEpochEnds has checked it.
+	ends, _ := session.DecodeInto(buffer[:0], []byte(l.getPeerEpochEnds(position.Partition))) // indexPeerEpochEnds has checked it.
 	return len(ends) > 0 && position.Epoch < ends[len(ends)-1].Epoch && !slices.ContainsFunc(ends, func(end session.Position) bool {
 		return end.Epoch == position.Epoch && position.Index <= end.Index
 	})

@@ -35,20 +35,21 @@ var (
 )
 
 // peerChannel is what a leader knows of one channel beyond the replicated state.
+// A node can have a million, so the order of the fields avoids padding.
 type peerChannel struct {
-	peer group.ID
 	// epoch is the peer's epoch, or 0 until it has answered. A batch names it,
 	// so that traffic from before a cold start is rejected.
 	epoch uint64
-	// verified is true once the peer has answered this leader, and so compared both ends.
-	verified bool
+	peer  group.ID
 	// node received the last batch.
 	node group.NodeID
 	// lastHeardNode sent the last batch; it is used while the peer's leader is unknown.
 	lastHeardNode group.NodeID
-	path          channelPath
+	// verified is true once the peer has answered this leader, and so compared both ends.
+	verified bool
 	// awaitsReply is true from a request for a reply until a batch arrives that requests none.
 	awaitsReply bool
+	path        channelPath
 
 	// released is the channel after the last released entry. Every batch is built from it.
 	released channels.Summary
@@ -76,8 +77,8 @@ type peerChannel struct {
 	proposedStage channels.ComparisonStage
 	// isChanged is true while Table.changed has the peer.
 	isChanged bool
-	peerOmission
 	peerPacing
+	peerOmission
 }
 
 // acknowledgement has the fields of a peer's newest batch that the log needs. A node keeps one for each pair of partitions.
@@ -193,6 +194,9 @@ func (t *Table) Release(summary *core.Summary, channels []channels.Summary) {
 			}
 			if state.isPeerComparing && channel.PeerEpoch != state.released.PeerEpoch {
 				t.queueBatch(state, false)
+			}
+			if channel.Stage != state.released.Stage {
+				t.dropUnusedPositions(state)
 			}
 			state.released = channel
 			t.markChannelChanged(channel.Peer)

@@ -7,6 +7,7 @@ package channel
 import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/session"
 )
 
 // batchOrigin describes the released entry from which a batch was built.
@@ -42,4 +43,14 @@ func (c *peerChannel) copyAcknowledgement() *corepb.ChannelBatch {
 	}
 	c.acknowledgementOrigin.addToBatch(batch)
 	return batch.CloneVT()
+}
+
+// dropUnusedPositions frees the positions of channel's acknowledgement if ProposeAcknowledgements can never log that.
+// A comparison would otherwise leave each leader with many copies, whose size grows with the number of partitions.
+func (t *Table) dropUnusedPositions(channel *peerChannel) {
+	table := t.machine.GetChannels()
+	if channel.getAcknowledgedSequence() <= table.GetChannel(channel.peer).GetAcknowledged().GetSequence() &&
+		table.CoversPosition(session.Position{Partition: channel.peer, Epoch: channel.epoch}) {
+		channel.acknowledgementOrigin.positions = nil
+	}
 }

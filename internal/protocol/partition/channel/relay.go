@@ -30,16 +30,18 @@ var (
 // channelPath is how batches reach a peer. Its zero value is the direct path.
 type channelPath struct {
 	// relayNode is the follower of this partition that passes batches on, or 0.
-	relayNode  group.NodeID
-	expiryTime time.Duration
+	relayNode group.NodeID
 	// returnNode is the peer's follower that relayed the peer's last batch, or 0.
 	returnNode group.NodeID
 
 	// Since waitTime, the channel has waited for peerNode to acknowledge more than acknowledgedSequence.
 	isWaiting            bool
-	waitTime             time.Duration
 	peerNode             group.NodeID
+	waitTime             time.Duration
 	acknowledgedSequence uint64
+
+	// expiryTime belongs to relayNode.
+	expiryTime time.Duration
 }
 
 // updatePath runs on each tick. isWaiting says whether the channel waits for its peer.
