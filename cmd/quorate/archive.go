@@ -313,7 +313,7 @@ func rekeyLocations(ctx context.Context, locations []quorumstore.Location) error
 		}, archive.IsSegmentPacked)
 		totalCount, totalRewrittenCount = totalCount+objectCount, totalRewrittenCount+rewrittenCount
 		if errors.Is(err, blobstore.ErrNotFound) {
-			return fmt.Errorf("%s: %w; it was listed, so 'quorate archive pack' may have deleted it; run this command again", location.URL, err)
+			return fmt.Errorf("%s: %w; it was listed, so 'quorate archive pack' or 'quorate backup prune' may have deleted it; run this command again", location.URL, err)
 		}
 		if err != nil && len(locations) > 1 {
 			return fmt.Errorf("%s: %w; 'quorate archive repair' replaces a copy that only this location cannot read", location.URL, err)
