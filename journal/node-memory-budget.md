@@ -74,6 +74,6 @@ On two busy cores, neither this build nor `3cee434d` was ready after 120 s. With
 
 ## Still open
 
-- A leader keeps about 350 bytes for each other partition, which is 350 MB if one node leads 1,024.
+- After a cold start, a leader keeps [about 450 bytes](bugs/many_partitions_exceed_memory.md) for each other partition, which is 450 MB if one node leads 1,024.
 - A deployment is committed faster than it is written and archived, and busy cores had hidden that. So its copies beyond 128 MiB follow at 32 MiB a second at most, on any number of nodes. A slower disk or archive was not tried.
 - `TestCopiesOfALargeDeploymentArePaced` fails without that pace. No Go test covers the huge pages; only the runs above do.

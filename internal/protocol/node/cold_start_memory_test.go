@@ -3,6 +3,7 @@
 package node_test
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/protocol/topology"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // sumLiveBytes returns the live heap whose innermost allocating function of this module is in one of packages.
@@ -51,5 +53,13 @@ func TestColdStartLeavesLittleMemoryForEachPairOfPartitions(t *testing.T) {
 	pairBytes := (sumLiveBytes(packages...) - baseByteCount) / (partitionCount * (partitionCount - 1))
 	t.Logf("%d bytes for each pair", pairBytes)
 	require.Less(t, pairBytes, int64(650))
+	knownbug.ExpectFailure(t, "many_partitions_exceed_memory", func() error {
+		// The budget has this margin for memory that it cannot reclaim.
+		const maxPartitionCount, marginBytes = 1024, 320 << 20
+		if byteCount := pairBytes * maxPartitionCount * (maxPartitionCount - 1); byteCount > marginBytes {
+			return fmt.Errorf("the pairs of %d partitions take %d MiB", maxPartitionCount, byteCount>>20)
+		}
+		return nil
+	})
 	runtime.KeepAlive(c)
 }
