@@ -39,7 +39,7 @@ type Harness struct {
 
 	invocationCount uint64
 	recordedBytes   int
-	// manifestHash is nil until an invocation is recorded.
+	// manifestHash is that of program, or nil until one of its invocations is recorded.
 	manifestHash    []byte
 	rows            map[rowAddress]string
 	usedEffectKeys  map[string]bool
@@ -81,7 +81,7 @@ func (h *Harness) Deploy(module *sdk.Module) {
 	if h.expiry.floorUnixSeconds != 0 && len(program.Expiries) == 0 {
 		h.t.Fatalf("sdktest: module %q has an expiry floor, and this version has no expiry handler", program.Name)
 	}
-	h.program = program
+	h.program, h.manifestHash = program, nil
 	for _, handler := range program.Handlers {
 		if handler.Kind == guest.KindCallback {
 			continue

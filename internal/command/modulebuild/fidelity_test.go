@@ -130,3 +130,27 @@ func TestOneCallInATestShowsAWriteToUncheckedState(t *testing.T) {
 		}
 	}
 }
+
+func TestBuildReplaysOnlyItsOwnVersionOfATestThatDeploysAnother(t *testing.T) {
+	t.Parallel()
+	const declarations = `var _ = strings.Clone
+		func newEarlierModule() *sdk.Module {
+			insert := sdk.Command("insert", func(*sdk.Context, Row) (Row, error) { return Row{}, nil }, owner.Declare("earlier"))
+			return &sdk.Module{Name: module.Name, EntityTypes: module.EntityTypes, Handlers: []sdk.Handler{insert}}
+		}`
+	directory := writeKeyedModule(t, "strings", declarations, `return "k"`)
+	writeSource(t, directory, "main_test.go", `package main
+		import ("testing"; "`+sdkModulePath+`/sdk"; "`+sdkModulePath+`/sdk/sdktest")
+		func TestUpgradeAndRollback(t *testing.T) {
+			for _, versions := range [][]*sdk.Module{{newEarlierModule(), module}, {module, newEarlierModule()}} {
+				harness := sdktest.New(t, versions[0])
+				for _, deployed := range versions {
+					harness.Deploy(deployed)
+					_, _ = sdktest.Call[Row](harness, "insert", Row{Key: "a"})
+				}
+			}
+		}`)
+	_, replayedCount, err := BuildAndReplayTests(t.Context(), directory)
+	require.NoError(t, err)
+	require.Equal(t, 2, replayedCount)
+}
