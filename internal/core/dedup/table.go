@@ -67,7 +67,9 @@ func (d *Table) FindEarlierResult(identity state.RequestIdentity) (state.Result,
 		case record.Receipt == nil && (isSameRequest || version.FencedIDs.AppliesAt(d.metadata.Version)):
 			return RefuseBeforeFence(), true
 		case !isSameRequest:
-			return refuseIDConflict(), true
+			refusal := refuseIDConflict()
+			refusal.IsFenced = record.Receipt == nil
+			return refusal, true
 		}
 		stepReplay.Record()
 		return state.Result{Record: record, RequestID: [state.CommandIDBytes]byte(id), Replayed: true}, true

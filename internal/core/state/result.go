@@ -30,6 +30,9 @@ type Result struct {
 	// IsUndecided marks a refusal whose cause is another request's attempt, which may yet end without a record.
 	// The leader treats it as a Conflict. Code stays, since it is part of the output digest.
 	IsUndecided bool
+	// IsFenced marks an id_conflict, below version.FencedIDs, with a request that a fence has ended without a receipt.
+	// The leader answers too_old. Code stays here too.
+	IsFenced bool
 	// LockedEntity is the cause of a Conflict, if it is on this partition.
 	LockedEntity string
 	// IsLockBusy and IsLockStalled are those of the Outcome of a Conflict.

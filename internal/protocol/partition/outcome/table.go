@@ -11,6 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/core/lineage"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -236,6 +237,8 @@ func (t *Table) HandleResult(r *request.Request, result state.Result, summary *c
 		r.InLog, r.TryDuration, r.HasMetBusyLock = false, t.Loop.GetElapsed()-r.ProposeTime, result.IsLockBusy
 		t.RetryAfterConflict(r, result.LockedEntity)
 		t.wakeIfUnlocked(result.LockedEntity)
+	case result.IsFenced:
+		t.answerResult(r, dedup.RefuseBeforeFence(), summary)
 	case result.IsResultOmitted:
 		t.Requests.Refuse(r, wire.Code_CODE_OUTCOME_UNKNOWN, "partition %d is returning too many large results to retries; repeat the request", t.ID)
 	default:
