@@ -18,6 +18,9 @@ func getPriority(message *wire.Request) flow.Priority {
 		return flow.PriorityOperator
 	case message.BatchPriority:
 		return flow.PriorityBatch
+	case message.GetQuery().GetIndexInputs() != nil || message.GetQuery().GetIndexScan() != nil:
+		// The query's first run was admitted, and one refusal of its requests to all partitions would waste the others.
+		return flow.PriorityOperator
 	}
 	return flow.PriorityNormal
 }

@@ -43,7 +43,8 @@ var stepRefuseRequest = probe.NewStep("flow.refuse_request")
 // Priority orders requests. Batch requests are proposed only when no other waits.
 type Priority int
 
-// The priorities. An operator's request has PriorityNormal's queue, and is refused only by the memory bounds.
+// The priorities. An operator's request, like a later round of a query that scans an index,
+// has PriorityNormal's queue, and is refused only by the memory bounds.
 const (
 	PriorityNormal Priority = iota
 	PriorityBatch
