@@ -83,6 +83,7 @@ type leader struct {
 	triggerPropose func()
 	selection      followerSelection
 	releaseHistory releaseHistory
+	followerPacing followerPacing
 	loggedQueries  query.Tracker
 
 	channels  *channel.Table
@@ -191,6 +192,9 @@ func (l *leader) proposeEntries(isTick bool) {
 		l.refuseQueuedIfUnavailable()
 		// Batch requests never open the wider window, in which they would delay the others.
 		normalCount, queuedCount := l.requests.Flow.CountQueued()
+		if l.followerPacing.isPaused {
+			normalCount, queuedCount = 0, 0
+		}
 		hasItems := len(l.internalItems) > l.deferral.itemCount || queuedCount > 0
 		if hasItems && !l.status.HandingOver {
 			if !l.hasWindow(l.weighInternalItems() + normalCount) {
@@ -256,7 +260,7 @@ func (l *leader) proposeEntry() bool {
 	proposed := &outcome.Proposal{Term: l.term, ProposeTime: now, Reads: l.reads}
 	l.reads = nil
 	callers, protocolVersion := callerIndex{}, max(entry.Version, l.machine.GetProtocolVersion())
-	for len(proposed.Requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
+	for !l.followerPacing.isPaused && len(proposed.Requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
 		r, isFound := l.requests.Flow.Dequeue()
 		if !isFound {
 			break

@@ -1,0 +1,56 @@
+package partition
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/contract/wire"
+)
+
+// overloadBesideSlowFollower offers more commands than fit into entries of 100 ms, while the third replica
+// takes entryDuration for each entry. It returns the receipts, and that replica's lag in entries after each of its own.
+func overloadBesideSlowFollower(t *testing.T, entryDuration time.Duration) (receiptCount int, lags []int) {
+	const duration, offerInterval = 20 * time.Second, 25 * time.Millisecond
+	c := newTestCluster(t, 1, 1, 3)
+	g := c.groups[0]
+	follower := g.replicas[2]
+	g.commitInterval, follower.isIsolated = 100*time.Millisecond, true
+	var calls []*pendingCall
+	for offset := offerInterval; offset <= duration; offset += offerInterval {
+		calls = append(calls, c.start(c.newCommand("burn burn burn add:a/1:a", "a/1")))
+		if c.RunFor(offerInterval); offset%entryDuration != 0 {
+			continue
+		}
+		log := g.log
+		g.log = log[:min(follower.appliedIndex+1, len(log))]
+		follower.applyCommitted()
+		g.log, lags = log, append(lags, len(log)-follower.appliedIndex)
+	}
+	for _, call := range calls {
+		if call.waitForResponse().Code == wire.Code_CODE_OK {
+			receiptCount++
+		} else {
+			require.Equal(t, wire.Code_CODE_OVERLOADED, call.Code, call.Message)
+		}
+	}
+	return receiptCount, lags
+}
+
+func TestSlowerFollowerCatchesUpInOverload(t *testing.T) {
+	t.Parallel()
+	_, lags := overloadBesideSlowFollower(t, 125*time.Millisecond)
+	require.Contains(t, lags[len(lags)/3:], 0)
+	require.Less(t, slices.Max(lags), 15)
+}
+
+func TestFollowerCostsAtMostHalfOfTheThroughputAndAStuckOneNothing(t *testing.T) {
+	t.Parallel()
+	besideFast, _ := overloadBesideSlowFollower(t, 25*time.Millisecond)
+	besideSlow, _ := overloadBesideSlowFollower(t, time.Second)
+	besideStuck, _ := overloadBesideSlowFollower(t, time.Hour)
+	require.GreaterOrEqual(t, 2*besideSlow, besideFast)
+	require.Equal(t, besideFast, besideStuck)
+}
