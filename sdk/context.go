@@ -15,7 +15,8 @@ type Context struct {
 }
 
 // Now returns the command's log time in UTC. It is constant during a handler and equal on every replica.
-func (c *Context) Now() time.Time { return time.Unix(0, c.call.Input.UnixNanos).UTC() }
+// A strong read that calls it is answered once every node's clock has reached that time.
+func (c *Context) Now() time.Time { return time.Unix(0, c.call.ReadUnixNanos()).UTC() }
 
 // GetCommandID returns the command's ID as a UUID string.
 func (c *Context) GetCommandID() string { return formatUUID(c.call.Input.CommandID) }

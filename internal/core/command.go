@@ -125,7 +125,7 @@ func (co *coordinator) finishCall(
 	case c.IsQuery():
 		receipt := &wire.Receipt{CodeHash: c.Version.CodeHash[:]}
 		record := &corepb.DedupRecord{Result: bytes.Clone(outcome.Result), Rejection: outcome.Rejection, Receipt: receipt}
-		return state.Result{Record: record, MissingIndexScan: outcome.MissingIndexScan.CloneVT()}
+		return state.Result{Record: record, MissingIndexScan: outcome.MissingIndexScan.CloneVT(), HasReadTime: outcome.HasReadTime}
 	}
 	input := &auditlog.LeafInput{
 		Kind: audit.KindCommand, CodeHash: c.Version.CodeHash[:], Seed: seed, UnixNanos: outcome.UnixNanos,

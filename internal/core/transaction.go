@@ -260,6 +260,7 @@ func (co *coordinator) distributeOutcome(attempt *corepb.Attempt, holders []uint
 			share.Result, share.Rejection, share.ThrottleNanos = outcome.Result, outcome.Rejection, outcome.ThrottleNanos
 			share.MissingRead, share.MissingReadRun, share.IsRescheduled = outcome.MissingRead, outcome.MissingReadRun, outcome.IsRescheduled
 			share.MissingIndexScan, share.IsLockBusy, share.IsLockStalled = outcome.MissingIndexScan, outcome.IsLockBusy, outcome.IsLockStalled
+			share.HasReadTime = outcome.HasReadTime
 		}
 		if group.ID(holder) == co.partition {
 			co.applyOutcome(share, nil)

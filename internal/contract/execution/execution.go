@@ -68,6 +68,8 @@ type Outcome struct {
 	ExcessInstructionCount uint64
 	// CacheMissCount is that of a deterministic model, and includes callees.
 	CacheMissCount uint64
+	// HasReadTime is true if the handler has called time.Now, or ctx.Now of an SDK that reports it. It omits callees.
+	HasReadTime bool
 }
 
 // Row is one result of Host.Scan.

@@ -21,6 +21,8 @@ const (
 	KindGatewayBudget Kind = 6
 	// KindDelegation carries the gateway calls that a follower makes for its leader.
 	KindDelegation Kind = 7
+	// KindTimeConfirmation asks, or confirms, that a node's clock has reached the time of a strong read.
+	KindTimeConfirmation Kind = 8
 )
 
 // Lane is an independent queue to a peer, so that small urgent messages never wait behind bulk data.

@@ -1203,6 +1203,8 @@ type Response struct {
 	MissingIndexScan *MissingIndexScan `protobuf:"bytes,240,opt,name=missing_index_scan,json=missingIndexScan,proto3" json:"missing_index_scan,omitempty"`
 	// The requests to partitions that the index scans of a query have made. Each counts toward the rate of its tenant.
 	IndexReadCount uint32 `protobuf:"varint,241,opt,name=index_read_count,json=indexReadCount,proto3" json:"index_read_count,omitempty"`
+	// From protocol 5: the handler of this query has called ctx.Now.
+	HasReadTime bool `protobuf:"varint,242,opt,name=has_read_time,json=hasReadTime,proto3" json:"has_read_time,omitempty"`
 	// Types that are valid to be assigned to Detail:
 	//
 	//	*Response_Proof
@@ -1382,6 +1384,13 @@ func (x *Response) GetIndexReadCount() uint32 {
 		return x.IndexReadCount
 	}
 	return 0
+}
+
+func (x *Response) GetHasReadTime() bool {
+	if x != nil {
+		return x.HasReadTime
+	}
+	return false
 }
 
 func (x *Response) GetDetail() isResponse_Detail {
@@ -3209,7 +3218,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xd4\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xf9\n" +
 	"\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
@@ -3233,7 +3242,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\rhome_sequence\x18\f \x01(\x04R\fhomeSequence\x12-\n" +
 	"\x12is_home_unverified\x18\xe6\x01 \x01(\bR\x10isHomeUnverified\x12K\n" +
 	"\x12missing_index_scan\x18\xf0\x01 \x01(\v2\x1c.quorate.v1.MissingIndexScanR\x10missingIndexScan\x12)\n" +
-	"\x10index_read_count\x18\xf1\x01 \x01(\rR\x0eindexReadCount\x12)\n" +
+	"\x10index_read_count\x18\xf1\x01 \x01(\rR\x0eindexReadCount\x12#\n" +
+	"\rhas_read_time\x18\xf2\x01 \x01(\bR\vhasReadTime\x12)\n" +
 	"\x05proof\x18\x14 \x01(\v2\x11.quorate.v1.ProofH\x00R\x05proof\x12&\n" +
 	"\x04root\x18\x15 \x01(\v2\x10.quorate.v1.RootH\x00R\x04root\x12H\n" +
 	"\x10partition_status\x18\x16 \x01(\v2\x1b.quorate.v1.PartitionStatusH\x00R\x0fpartitionStatus\x122\n" +

@@ -478,6 +478,7 @@ func (m *Response) CloneVT() *Response {
 	r.IsHomeUnverified = m.IsHomeUnverified
 	r.MissingIndexScan = m.MissingIndexScan.CloneVT()
 	r.IndexReadCount = m.IndexReadCount
+	r.HasReadTime = m.HasReadTime
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2272,6 +2273,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.HasReadTime {
+		i--
+		if m.HasReadTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IndexReadCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexReadCount))
@@ -4694,6 +4707,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.IndexReadCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexReadCount))
+	}
+	if m.HasReadTime {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8890,6 +8906,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 242:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReadTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReadTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16495,6 +16531,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 242:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReadTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReadTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2336,6 +2336,8 @@ type Outcome struct {
 	IsLockBusy bool `protobuf:"varint,204,opt,name=is_lock_busy,json=isLockBusy,proto3" json:"is_lock_busy,omitempty"`
 	// Likewise: the conflict was with a stalled lock.
 	IsLockStalled bool `protobuf:"varint,205,opt,name=is_lock_stalled,json=isLockStalled,proto3" json:"is_lock_stalled,omitempty"`
+	// From protocol 5, for the home of a query: its handler, or a callee, has called ctx.Now.
+	HasReadTime bool `protobuf:"varint,206,opt,name=has_read_time,json=hasReadTime,proto3" json:"has_read_time,omitempty"`
 	// From protocol 4, for the home: set if the decider's leaf is the receipt.
 	DecidingEntry *DecidingEntry `protobuf:"bytes,230,opt,name=deciding_entry,json=decidingEntry,proto3" json:"deciding_entry,omitempty"`
 	// From protocol 4, for the home of a query: set instead of its result.
@@ -2517,6 +2519,13 @@ func (x *Outcome) GetIsLockBusy() bool {
 func (x *Outcome) GetIsLockStalled() bool {
 	if x != nil {
 		return x.IsLockStalled
+	}
+	return false
+}
+
+func (x *Outcome) GetHasReadTime() bool {
+	if x != nil {
+		return x.HasReadTime
 	}
 	return false
 }
@@ -5913,7 +5922,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\fis_lookahead\x18Z \x01(\bR\visLookahead\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x97\b\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xbc\b\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -5938,7 +5947,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0eis_rescheduled\x18\xcb\x01 \x01(\bR\risRescheduled\x12!\n" +
 	"\fis_lock_busy\x18\xcc\x01 \x01(\bR\n" +
 	"isLockBusy\x12'\n" +
-	"\x0fis_lock_stalled\x18\xcd\x01 \x01(\bR\risLockStalled\x12F\n" +
+	"\x0fis_lock_stalled\x18\xcd\x01 \x01(\bR\risLockStalled\x12#\n" +
+	"\rhas_read_time\x18\xce\x01 \x01(\bR\vhasReadTime\x12F\n" +
 	"\x0edeciding_entry\x18\xe6\x01 \x01(\v2\x1e.quorate.core.v1.DecidingEntryR\rdecidingEntry\x12K\n" +
 	"\x12missing_index_scan\x18\xfa\x01 \x01(\v2\x1c.quorate.v1.MissingIndexScanR\x10missingIndexScanJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"~\n" +
 	"\rDecidingEntry\x12\x14\n" +

@@ -973,6 +973,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.IsRescheduled = m.IsRescheduled
 	r.IsLockBusy = m.IsLockBusy
 	r.IsLockStalled = m.IsLockStalled
+	r.HasReadTime = m.HasReadTime
 	r.DecidingEntry = m.DecidingEntry.CloneVT()
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -4416,6 +4417,18 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.HasReadTime {
+		i--
+		if m.HasReadTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsLockStalled {
 		i--
@@ -8751,6 +8764,9 @@ func (m *Outcome) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsLockStalled {
+		n += 3
+	}
+	if m.HasReadTime {
 		n += 3
 	}
 	if m.DecidingEntry != nil {
@@ -16016,6 +16032,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLockStalled = bool(v != 0)
+		case 206:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReadTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReadTime = bool(v != 0)
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DecidingEntry", wireType)
@@ -29386,6 +29422,26 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLockStalled = bool(v != 0)
+		case 206:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReadTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReadTime = bool(v != 0)
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DecidingEntry", wireType)

@@ -160,11 +160,11 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 	case index == rejectionHandlerIndex:
 		script = makeRejectionScript(invocation.Request)
 	}
+	outcome := execution.Outcome{HasReadTime: strings.Contains(script, "$time")}
 	script = strings.NewReplacer("$seed", fmt.Sprintf("%x", invocation.Seed), "$time", strconv.FormatInt(invocation.UnixNanos, 10),
 		"$subject", string(invocation.Caller.GetSubject()),
 		"$floor", strconv.FormatInt(invocation.ExpiryFloorUnixSeconds, 10)).Replace(script)
 	var outputs []string
-	var outcome execution.Outcome
 	for text := range strings.FieldsSeq(script) {
 		step := append(strings.Split(text, ":"), "", "", "")
 		if !p.runFaultStep(step, &outcome) {

@@ -152,6 +152,7 @@ func (r *Runner) invokeHandler(c *Call, fetched []*corepb.Read, unixNanos int64,
 	outcome := &space.outcome
 	outcome.Status, outcome.UnixNanos = corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, unixNanos
 	outcome.ReferenceVersion, outcome.CalleeCodeHashes = space.references.version, space.calls.calleeCodeHashes
+	outcome.HasReadTime = (returned.HasReadTime || space.hasReadTime) && c.IsQuery() && version.TimeConfirmations.AppliesAt(r.metadata.Version)
 	switch {
 	case err != nil:
 		r.DescribeInterruption(outcome, err)

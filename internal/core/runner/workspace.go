@@ -92,6 +92,8 @@ type runState struct {
 	writeIndexes map[string]int
 	sends        []*corepb.Send
 	references   referenceUse
+	// hasReadTime includes the callees.
+	hasReadTime bool
 
 	undeclaredReadCount, indexScanCount, readBytes, writtenBytes, removedEntryCount int
 

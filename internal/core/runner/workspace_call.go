@@ -178,6 +178,7 @@ func (w *Workspace) runCallee(invocation *execution.Invocation) (execution.Outco
 	}
 	saved := savepoint{len(w.writes), len(w.calls.overwrites), len(w.intents), len(w.sends)}
 	outcome, err := program.Invoke(invocation, w)
+	w.hasReadTime = w.hasReadTime || outcome.HasReadTime
 	switch {
 	case err != nil:
 	case outcome.Rejection != nil:

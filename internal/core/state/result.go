@@ -17,6 +17,8 @@ type Result struct {
 	Record *corepb.DedupRecord
 	// MissingIndexScan is set beside the Record, which is then empty, of a query that lacks a page.
 	MissingIndexScan *wire.MissingIndexScan
+	// HasReadTime is that of the Outcome of a query.
+	HasReadTime bool
 	// RequestID is the ID of the command or operation that Record answers. A query has none.
 	RequestID [CommandIDBytes]byte
 	Replayed  bool

@@ -117,6 +117,7 @@ func (in *instance) accessHost() execution.Host {
 func (in *instance) handleReadInput(stack []uint64) {
 	invocation := &in.invocation
 	input := in.writeGuest(stack[0], inputHeaderBytes+len(invocation.Request))
+	in.inputAddress = uint32(stack[0])
 	binary.LittleEndian.PutUint64(input, uint64(invocation.UnixNanos))
 	input = input[8:]
 	input = input[copy(input, invocation.Seed[:]):]
@@ -128,6 +129,12 @@ func (in *instance) handleReadInput(stack []uint64) {
 	if floor := invocation.ExpiryFloorUnixSeconds; floor != 0 { // Only a module with an expiry handler has the space.
 		binary.LittleEndian.PutUint64(in.writeGuest(stack[0]+uint64(inputHeaderBytes+len(invocation.Request)+1), 8), uint64(floor))
 	}
+}
+
+// hasReadTime reports whether the guest has called time.Now, or has cleared the time in its input, as the SDK does at the first ctx.Now.
+func (in *instance) hasReadTime() bool {
+	return in.hasReadWallClock ||
+		in.inputAddress != 0 && binary.LittleEndian.Uint64(in.memory.guest[in.inputAddress:]) != uint64(in.invocation.UnixNanos)
 }
 
 func (in *instance) handleGetCaller(stack []uint64) {

@@ -42,6 +42,9 @@ type callState struct {
 	hostError      error
 	elapsedNanos   uint64
 	isRandomSeeded bool
+	// inputAddress is where read_input has written, or 0.
+	inputAddress     uint32
+	hasReadWallClock bool
 	cacheModel
 }
 
@@ -113,18 +116,19 @@ func (in *instance) call(export api.Function, invocation *execution.Invocation, 
 	in.invocation.Request, in.host = nil, nil
 	switch {
 	case err == nil:
+		in.outcome.HasReadTime = in.hasReadTime()
 		return in.outcome, nil
 	case in.hostError != nil:
 		return execution.Outcome{}, in.hostError
 	case in.failure != nil:
-		return execution.Outcome{Rejection: in.failure}, nil
+		return execution.Outcome{Rejection: in.failure, HasReadTime: in.hasReadTime()}, nil
 	case isStackOverflow(err):
 		// The fuel consumed until then depends on the CPU.
 		in.fuelReserve = 0
 		in.fuel.Set(0)
 		return execution.Outcome{Rejection: newCallDepthRejection()}, nil
 	case isTrap(err):
-		return execution.Outcome{Rejection: in.describeCrash("module trapped")}, nil
+		return execution.Outcome{Rejection: in.describeCrash("module trapped"), HasReadTime: in.hasReadTime()}, nil
 	default:
 		return execution.Outcome{}, fmt.Errorf("run module: %w", err)
 	}

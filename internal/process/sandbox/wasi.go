@@ -112,7 +112,9 @@ func (in *instance) handleSizesGet(stack []uint64) {
 
 func (in *instance) handleClockTimeGet(stack []uint64) {
 	nanos := uint64(in.invocation.UnixNanos)
-	if uint32(stack[0]) != clockRealtime {
+	if uint32(stack[0]) == clockRealtime {
+		in.hasReadWallClock = true
+	} else {
 		in.elapsedNanos += clockReadNanos
 		if nanos = in.elapsedNanos; in.host != nil {
 			nanos += invocationStartNanos

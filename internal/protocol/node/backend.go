@@ -27,6 +27,9 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 		return
 	case *wire.Request_Query:
 		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.Query.GetHome()))
+		if !operation.Query.GetSessionConsistency() {
+			respond = n.timeBarrier.WrapResponder(respond)
+		}
 		n.indexQueries.HandleQuery(request, respond)
 		return
 	case *wire.Request_Administration, *wire.Request_ChangeNode, *wire.Request_Deploy:

@@ -80,6 +80,7 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 		IsMemoryOverloaded: state.GetMemoryCharge().IsOverloaded, Outputs: outputs,
 		Ticker: n.ticker, Ranking: &n.ranking, CountReplicas: n.directory.CountPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
 		RoundTrips:          n.roundTrips,
+		GetTimeFloor:        n.timeBarrier.GetFloorUnixNanos,
 		FindDeployedVersion: func(module string) *schema.Module { return findDeployedVersion(n.GetCatalog(), module) },
 		ListOtherGateways:   n.dispatcher.ListOtherGateways,
 		OnEntry:             n.config.OnEntry,

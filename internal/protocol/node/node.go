@@ -30,6 +30,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/node/indexquery"
 	"github.com/nivara-health/quorate/internal/protocol/node/report"
 	"github.com/nivara-health/quorate/internal/protocol/node/router"
+	"github.com/nivara-health/quorate/internal/protocol/node/timebarrier"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/partition/release"
@@ -134,6 +135,7 @@ type Node struct {
 	directory        directory.Directory
 	router           *router.Router
 	indexQueries     *indexquery.Coordinator
+	timeBarrier      *timebarrier.Barrier
 	gossiper         *gossip.Gossiper
 	catalogs         *catalogcache.Cache
 	reporter         *report.Reporter
@@ -188,6 +190,7 @@ func New(configuration Config) (*Node, error) {
 	n.router.FindNearFollower = neighborhood{n.config.ID, n.roundTrips, n.topology.Load, n.GetLiveness}.findNearFollower
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
 	n.createGossiper(storedFrontier)
+	n.timeBarrier = timebarrier.New(timebarrier.Config{Loop: routerLoop, Network: n.config.Network, ReadTrustedClock: n.guard.ReadTrustedClock, GetTopology: n.topology.Load})
 	n.Links = n.gossiper.GetLinks()
 	n.matcher = n.createMatcher()
 	n.adoptTopology(topology.ConvertConfig(configuration.Cluster))
@@ -264,6 +267,8 @@ func (n *Node) Receive(from group.NodeID, message network.Message) {
 		n.dispatcher.Receive(from, message.Payload)
 	case network.KindDelegation:
 		err = n.dispatcher.ReceiveDelegation(from, message.Payload)
+	case network.KindTimeConfirmation:
+		err = n.timeBarrier.Receive(from, message.Payload)
 	}
 	if err != nil {
 		n.config.Logger.Error("dropping a malformed message", "peer", from.String(), "kind", int(message.Kind), "error", err)

@@ -67,7 +67,7 @@ func connectRecovery(p *Partition) {
 
 // connectReaders creates the components that answer requests without an entry.
 func connectReaders(p *Partition) {
-	p.timeFloor = timefloor.New(timefloor.Config{Replica: p.view, DispatchRequest: p.dispatchRequest})
+	p.timeFloor = timefloor.New(timefloor.Config{Replica: p.view, DispatchRequest: p.dispatchRequest, GetNodeFloor: p.config.GetTimeFloor})
 	checks := readcheck.Config{
 		Replica: p.view, Floor: p.timeFloor, HoldAnswer: p.outputs.HoldAnswer, DispatchRequest: p.dispatchRequest,
 		Enqueue: p.enqueue, HandleDivergence: p.HandleDivergence,

@@ -76,6 +76,8 @@ type Config struct {
 	NewExecutor func(loop.Loop, executor.Outbox) *executor.Executor
 	// ListOtherGateways may be nil. It returns the gateways that only other nodes have in their configs.
 	ListOtherGateways func() []string
+	// GetTimeFloor, which may be nil, is timefloor.Config.GetNodeFloor.
+	GetTimeFloor func() (unixNanos int64)
 	// Ticker and Ranking are shared by the partitions of a node. If they are nil, the Partition has its own.
 	Ticker  *tick.Ticker
 	Ranking *tick.Ranking

@@ -11,7 +11,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/partition/timefloor"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func TestNoRunPrecedesAnEarlierStrongRead(t *testing.T) {
@@ -105,21 +104,4 @@ func TestNoRunPrecedesAStrongReadOfItsRowsByAnotherHome(t *testing.T) {
 		require.GreaterOrEqual(t, waitForRunTime(call), firstUnixNanos)
 	}
 	require.Less(t, c.GetUnixNanos()+int64(slowClockOffset), firstUnixNanos)
-}
-
-func TestKnownBugStrongReadOfAnotherPartitionCanHaveAnEarlierTime(t *testing.T) {
-	c := newTestCluster(t, 1, 2, 3)
-	c.groups[1].replicas[1].setClock(slowClockOffset, true)
-	c.groups[1].elect(2, true)
-	c.RunFor(time.Second)
-	startUnixNanos := c.GetUnixNanos()
-	first := parseRunTime(t, c.groups[0].getLeader().call(newQuery(timeScript, "a/1")))
-	t.Logf("the first read took %v", time.Duration(c.GetUnixNanos()-startUnixNanos))
-	second := parseRunTime(t, c.groups[1].getLeader().call(newQuery(timeScript, "b/1")))
-	knownbug.ExpectFailure(t, "strong_read_time_across_partitions", func() error {
-		if second < first {
-			return fmt.Errorf("the second read ran %v before the first", time.Duration(first-second))
-		}
-		return nil
-	})
 }

@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"runtime"
 	"unsafe"
 
 	"github.com/nivara-health/quorate/sdk/internal/codec"
@@ -30,6 +31,20 @@ type Call struct {
 	free []byte
 	// context points to this Call.
 	context *Call
+	// unixNanos is 0 until ReadUnixNanos has moved the time here from Input.
+	unixNanos int64
+}
+
+// ReadUnixNanos returns the time of the invocation. In the sandbox it clears that in Input, which tells the host that the
+// result may depend on it. A host function would do the same, but earlier releases could not load a module that imports it.
+func (c *Call) ReadUnixNanos() int64 {
+	if runtime.GOARCH != "wasm" {
+		return c.Input.UnixNanos
+	}
+	if c.unixNanos == 0 {
+		c.unixNanos, c.Input.UnixNanos = c.Input.UnixNanos, 0
+	}
+	return c.unixNanos
 }
 
 // GetContextAddress returns the address of an sdk.Context for c, without an allocation.

@@ -1341,6 +1341,69 @@ func (x *CatalogReply) GetPosition() *CatalogPosition {
 	return nil
 }
 
+// TimeConfirmation is the payload of network.KindTimeConfirmation. It is sent from protocol 5.
+type TimeConfirmation struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IsReply bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// The time that the receiver's clock must reach or, in a reply, that clock's reading.
+	UnixNanos int64 `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	// In a reply: the nodes in the sender's topology, with the removed ones.
+	NodeCount     uint32 `protobuf:"varint,3,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeConfirmation) Reset() {
+	*x = TimeConfirmation{}
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeConfirmation) ProtoMessage() {}
+
+func (x *TimeConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_node_nodepb_node_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeConfirmation.ProtoReflect.Descriptor instead.
+func (*TimeConfirmation) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_node_nodepb_node_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TimeConfirmation) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
+func (x *TimeConfirmation) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *TimeConfirmation) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
 var File_internal_protocol_node_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
@@ -1456,7 +1519,13 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12.\n" +
 	"\x13from_control_leader\x18\x03 \x01(\bR\x11fromControlLeader\x12=\n" +
-	"\bposition\x18\x82\x01 \x01(\v2 .quorate.node.v1.CatalogPositionR\bpositionB@Z>github.com/nivara-health/quorate/internal/protocol/node/nodepbb\x06proto3"
+	"\bposition\x18\x82\x01 \x01(\v2 .quorate.node.v1.CatalogPositionR\bposition\"k\n" +
+	"\x10TimeConfirmation\x12\x19\n" +
+	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x03 \x01(\rR\tnodeCountB@Z>github.com/nivara-health/quorate/internal/protocol/node/nodepbb\x06proto3"
 
 var (
 	file_internal_protocol_node_nodepb_node_proto_rawDescOnce sync.Once
@@ -1470,25 +1539,26 @@ func file_internal_protocol_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_protocol_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_protocol_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_protocol_node_nodepb_node_proto_goTypes = []any{
-	(*ForwardBatch)(nil),    // 0: quorate.node.v1.ForwardBatch
-	(*Forward)(nil),         // 1: quorate.node.v1.Forward
-	(*Gossip)(nil),          // 2: quorate.node.v1.Gossip
-	(*Heartbeat)(nil),       // 3: quorate.node.v1.Heartbeat
-	(*BrokenLink)(nil),      // 4: quorate.node.v1.BrokenLink
-	(*LeaderChanges)(nil),   // 5: quorate.node.v1.LeaderChanges
-	(*LeaderClaim)(nil),     // 6: quorate.node.v1.LeaderClaim
-	(*NodeReport)(nil),      // 7: quorate.node.v1.NodeReport
-	(*PeerDelay)(nil),       // 8: quorate.node.v1.PeerDelay
-	(*ZoneRoundTrip)(nil),   // 9: quorate.node.v1.ZoneRoundTrip
-	(*LoadReport)(nil),      // 10: quorate.node.v1.LoadReport
-	(*ReplicaLoad)(nil),     // 11: quorate.node.v1.ReplicaLoad
-	(*GroupReport)(nil),     // 12: quorate.node.v1.GroupReport
-	(*ClockReply)(nil),      // 13: quorate.node.v1.ClockReply
-	(*CatalogPosition)(nil), // 14: quorate.node.v1.CatalogPosition
-	(*CatalogRequest)(nil),  // 15: quorate.node.v1.CatalogRequest
-	(*CatalogReply)(nil),    // 16: quorate.node.v1.CatalogReply
+	(*ForwardBatch)(nil),     // 0: quorate.node.v1.ForwardBatch
+	(*Forward)(nil),          // 1: quorate.node.v1.Forward
+	(*Gossip)(nil),           // 2: quorate.node.v1.Gossip
+	(*Heartbeat)(nil),        // 3: quorate.node.v1.Heartbeat
+	(*BrokenLink)(nil),       // 4: quorate.node.v1.BrokenLink
+	(*LeaderChanges)(nil),    // 5: quorate.node.v1.LeaderChanges
+	(*LeaderClaim)(nil),      // 6: quorate.node.v1.LeaderClaim
+	(*NodeReport)(nil),       // 7: quorate.node.v1.NodeReport
+	(*PeerDelay)(nil),        // 8: quorate.node.v1.PeerDelay
+	(*ZoneRoundTrip)(nil),    // 9: quorate.node.v1.ZoneRoundTrip
+	(*LoadReport)(nil),       // 10: quorate.node.v1.LoadReport
+	(*ReplicaLoad)(nil),      // 11: quorate.node.v1.ReplicaLoad
+	(*GroupReport)(nil),      // 12: quorate.node.v1.GroupReport
+	(*ClockReply)(nil),       // 13: quorate.node.v1.ClockReply
+	(*CatalogPosition)(nil),  // 14: quorate.node.v1.CatalogPosition
+	(*CatalogRequest)(nil),   // 15: quorate.node.v1.CatalogRequest
+	(*CatalogReply)(nil),     // 16: quorate.node.v1.CatalogReply
+	(*TimeConfirmation)(nil), // 17: quorate.node.v1.TimeConfirmation
 }
 var file_internal_protocol_node_nodepb_node_proto_depIdxs = []int32{
 	1,  // 0: quorate.node.v1.ForwardBatch.forwards:type_name -> quorate.node.v1.Forward
@@ -1538,7 +1608,7 @@ func file_internal_protocol_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_node_nodepb_node_proto_rawDesc), len(file_internal_protocol_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

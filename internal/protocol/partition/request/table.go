@@ -114,7 +114,9 @@ func (t *Table) MakeResponse(r *Request, result state.Result, summary *core.Summ
 		}
 		return refusal
 	}
-	response := &wire.Response{Replayed: result.Replayed, SessionToken: t.makeSessionToken(r, summary), MissingIndexScan: result.MissingIndexScan}
+	response := &wire.Response{
+		Replayed: result.Replayed, SessionToken: t.makeSessionToken(r, summary), MissingIndexScan: result.MissingIndexScan, HasReadTime: result.HasReadTime,
+	}
 	if record := result.Record; record != nil {
 		response.Result, response.Rejection, response.CodeHash = record.Result, record.Rejection, record.Receipt.CodeHash
 	}

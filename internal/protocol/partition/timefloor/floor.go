@@ -9,6 +9,7 @@ package timefloor
 //   - The replica's Floor, for a clock that steps back.
 //   - The read check, which raises the Floor of a majority. A new leader collects the floors of
 //     a majority before it stamps an entry or runs a strong read.
+//   - The floor of every node, for a strong read that has called ctx.Now. See package timebarrier.
 //
 // journal/session-time.md has the rejected alternatives.
 
@@ -35,6 +36,8 @@ type Config struct {
 	*view.Replica
 	// DispatchRequest serves a request from its beginning.
 	DispatchRequest func(*request.Request)
+	// GetNodeFloor, unless nil, returns the reading that this node has confirmed for a strong read of any partition.
+	GetNodeFloor func() (unixNanos int64)
 }
 
 // Floor is the latest trusted clock reading that this replica's runs must not precede. It is never a client's value.
@@ -78,10 +81,20 @@ func (f *Floor) raiseTo(unixNanos int64, now time.Duration) {
 
 // AdjustReading returns the time of a run for which the trusted clock reads unixNanos.
 func (f *Floor) AdjustReading(unixNanos int64) int64 {
-	if f.unixNanos > unixNanos+int64(request.MaxClockLead) {
-		return unixNanos
+	adjusted := unixNanos
+	for _, floor := range [...]int64{f.unixNanos, f.getNodeFloor()} {
+		if floor <= unixNanos+int64(request.MaxClockLead) {
+			adjusted = max(adjusted, floor)
+		}
 	}
-	return max(unixNanos, f.unixNanos)
+	return adjusted
+}
+
+func (f *Floor) getNodeFloor() int64 {
+	if f.GetNodeFloor == nil {
+		return 0
+	}
+	return f.GetNodeFloor()
 }
 
 // SelectQueryTime returns the time of r. Queries that arrived before one reading share it, so that their tokens are equal and are sent once.
@@ -224,7 +237,7 @@ func (f *Floor) ReceiveTimeFloor(from group.NodeID, message *corepb.TimeFloor) {
 	switch {
 	case !message.IsReply && f.isComplete(now):
 		f.reportedTerm = max(f.reportedTerm, message.Term)
-		message.IsReply, message.UnixNanos = true, f.unixNanos
+		message.IsReply, message.UnixNanos = true, max(f.unixNanos, f.getNodeFloor())
 		f.SendReplicaMessage(from, &corepb.PeerMessage{TimeFloor: message})
 	case message.IsReply && f.collection != nil && f.collection.term == message.Term:
 		f.raiseTo(message.UnixNanos, now)
