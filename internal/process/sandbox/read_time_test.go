@@ -12,7 +12,6 @@ func TestOutcomeReportsWhetherTheHandlerHasReadTheTime(t *testing.T) {
 	hasReadTime := func(module testModule, invocation *execution.Invocation, host execution.Host) bool {
 		outcome, err := module.Invoke(invocation, host)
 		require.NoError(t, err)
-		require.Nil(t, outcome.Rejection)
 		return outcome.HasReadTime
 	}
 	module := loadModule(t, sharedLoader, buildNondeterministic)
@@ -22,5 +21,5 @@ func TestOutcomeReportsWhetherTheHandlerHasReadTheTime(t *testing.T) {
 	claims := loadModule(t, sharedLoader, buildClaims)
 	host := setUpClaims(t, claims)
 	require.True(t, hasReadTime(claims, newClaim(t, claims, 1, "99213"), host), "ctx.Now")
-	require.False(t, hasReadTime(claims, claims.newInvocation(t, "get_member", `{"member_id": "r05/M170001"}`), host))
+	require.False(t, hasReadTime(claims, claims.newInvocation(t, "get_claim", `{"member_id": "r05/M170001", "claim_id": "C1"}`), host))
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // overloadBesideSlowFollower offers more commands than fit into entries of 100 ms, while the third replica
@@ -18,6 +20,9 @@ func overloadBesideSlowFollower(t *testing.T, entryDuration time.Duration) (rece
 	g := c.groups[0]
 	follower := g.replicas[2]
 	g.commitInterval, follower.isIsolated = 100*time.Millisecond, true
+	// The task that reports the digests follows the backlog.
+	triggerReport := follower.digests.TriggerReport
+	follower.digests.TriggerReport = func() {}
 	var calls []*pendingCall
 	for offset := offerInterval; offset <= duration; offset += offerInterval {
 		calls = append(calls, c.start(c.newCommand("burn burn burn add:a/1:a", "a/1")))
@@ -27,7 +32,9 @@ func overloadBesideSlowFollower(t *testing.T, entryDuration time.Duration) (rece
 		log := g.log
 		g.log = log[:min(follower.appliedIndex+1, len(log))]
 		follower.applyCommitted()
-		g.log, lags = log, append(lags, len(log)-follower.appliedIndex)
+		if g.log, lags = log, append(lags, len(log)-follower.appliedIndex); follower.appliedIndex == len(log) {
+			triggerReport()
+		}
 	}
 	for _, call := range calls {
 		if call.waitForResponse().Code == wire.Code_CODE_OK {
@@ -53,4 +60,15 @@ func TestFollowerCostsAtMostHalfOfTheThroughputAndAStuckOneNothing(t *testing.T)
 	besideStuck, _ := overloadBesideSlowFollower(t, time.Hour)
 	require.GreaterOrEqual(t, 2*besideSlow, besideFast)
 	require.Equal(t, besideFast, besideStuck)
+}
+
+func TestMuchSlowerFollowerCatchesUpInOverload(t *testing.T) {
+	t.Parallel()
+	_, lags := overloadBesideSlowFollower(t, 300*time.Millisecond)
+	knownbug.ExpectFailure(t, "much_slower_follower_stays_behind", func() error {
+		if lag := slices.Min(lags[len(lags)/2:]); lag > 0 {
+			return fmt.Errorf("the follower trails by at least %d entries in the second half of the overload", lag)
+		}
+		return nil
+	})
 }
