@@ -1163,3 +1163,11 @@ These follow [the rule](bugs/other_owner_inherits_dependent_mark.md) that a writ
 | `TestArchiveThatIsEquallySlowForAllNodesMovesNoLeader` requires what it expected to fail. Its nodes report a check of the lease that takes a third of a write | The simulated nodes had no such check. A third is what the S3 mock shows. The latencies and the limit are unchanged. |
 | The expected failure `unreadable_deployment_bars_nothing` left `TestBarReturnsOnceItsSegmentIsReadable` | That test's client fails the whole search, so no record could help. Two tests now damage the real segments: one with the record, and the expected failure without it. |
 | `archiver_memory_test.go` compares `GetWriteDuration` with `StallTimeout` | That was the body of `IsStalled`. |
+
+## Strong reads of different partitions
+
+No second model has read this yet.
+
+| Change | Reason |
+|---|---|
+| `TestStrongReadOfAnotherPartitionHasNoEarlierTime` in `internal/protocol/node` replaces `TestKnownBugStrongReadOfAnotherPartitionCanHaveAnEarlierTime` | [The fix](bugs/strong_read_time_across_partitions.md) is in the node, which the partition harness lacks. The skew of 200 ms and the assertion are the same, and it adds lost messages and a step of the clocks. |

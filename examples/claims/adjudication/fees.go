@@ -125,7 +125,11 @@ type GetFeeRequest struct {
 
 // GetFee returns the base code and the fee by which a line would be priced.
 func GetFee(ctx *sdk.Context, request GetFeeRequest) (ProcedureFee, error) {
-	serviceDate, err := parseOptionalDate("service_date", request.ServiceDate, eligibility.ConvertToDate(ctx.Now()))
+	var today eligibility.Date
+	if request.ServiceDate == "" { // A strong read that calls ctx.Now waits for every node.
+		today = eligibility.ConvertToDate(ctx.Now())
+	}
+	serviceDate, err := parseOptionalDate("service_date", request.ServiceDate, today)
 	if err != nil {
 		return ProcedureFee{}, err
 	}
