@@ -1,12 +1,21 @@
-# Strong reads of different partitions can go back in time (open)
+# Strong reads of different partitions could go back in time
 
-**How it shows:** A strong read returns, and a later one of another partition, which shares no session or entity with it, sees a `ctx.Now` that is earlier by the skew of the two leaders' clocks.
+**Found by** a model developer, while [ordering the times of a session](../session-time.md).
 
-**Why it stays open:** Each fix adds a wait of 500 ms, or a dependency on one group, to every strong read. [session-time.md](../session-time.md#an-attempt-to-order-all-strong-reads) has the attempt and its numbers.
+**How it showed.** A strong read returned, and a later one of another partition, which shared no session or entity with it, saw a `ctx.Now` that was earlier by the skew of the two leaders' clocks.
+Five processes with clock offsets of up to 110 ms, under kills, pauses and cut links, had 1,250 such reads in a run of 30 s.
 
-**Test:** `TestKnownBugStrongReadOfAnotherPartitionCanHaveAnEarlierTime` in `internal/protocol/partition` is the expected failure.
+**Cause.** The two reads met at no node.
 
-**Why no cheaper fix exists.** Let two leaders' clocks differ by S, and let the second read begin just after the first has returned. If neither sends a message to a node that the
-other asks, each time is a function of its own clock and its own partition's history. The same function must serve the fast and the slow clock, since neither node knows which it has, and it must
-rise with the clock, or time would stand still. So the second time is the earlier one, unless the first read has waited for S. Every fix is therefore that wait or that common node.
-Waiting only in the queries that call `ctx.Now` would spare the others, but would still add 500 ms to each of the ones that need the time.
+**Fix.** From protocol 5 (`version.TimeConfirmations`), the answer to a strong read whose handler has read the time waits until every node has confirmed that its clock has reached it, or else for the greatest skew.
+[session-time.md](../session-time.md#ordering-all-strong-reads) has the options. The same scenario, with another seed, then had no such read.
+
+**Cost.** Only strong reads that call `ctx.Now` or `time.Now` pay.
+
+- They wait for a round trip to the farthest node, and for the skew to the slowest clock.
+- While any member is down, cut off or has an untrusted clock, they take 500 ms. One that has already taken 1.45 s can then be `unavailable`.
+- A node sends one message to every node, and gets one reply, at most once a millisecond. That was not measured on a large cluster.
+- A module must be built again, which changes its code hash.
+
+**Tests.** `TestStrongReadOfAnotherPartitionHasNoEarlierTime` in `internal/protocol/node` fails without the wait, and its case "step back" without the floor. `TestOnlyAStrongReadOfTheTimeWaitsForTheSlowestClock` has the delays.
+`TestOutcomeReportsWhetherTheHandlerHasReadTheTime` in `internal/process/sandbox` and `TestQueryReportsThatItOrACalleeHasReadTheTime` in `internal/core` cover the mark.

@@ -2,7 +2,7 @@ package partition
 
 // In overload, a leader proposes as fast as a majority executes. A slower follower then falls behind for as long as the
 // overload lasts: it is not ready after a restart, and the next failure stops the partition for its whole backlog. So while
-// such a follower catches up, requests pause after each entry that has spent its budget. A pause is no longer than that
+// such a follower catches up, the leader keeps one entry in flight, and pauses after each. A pause is no longer than that
 // entry took, so no follower costs more than half of the throughput. Only speed depends on this file.
 
 import (
@@ -17,8 +17,10 @@ const (
 	minPacedLag = time.Second
 	// One that has executed no entry for maxProgressInterval is stuck or down, and no pause helps it.
 	maxProgressInterval = 2 * time.Second
-	// maxRequestPause keeps the requests that wait meanwhile far from their timeout.
-	maxRequestPause = 250 * time.Millisecond
+	// An overload has ended once no entry has spent its budget for overloadEndInterval.
+	overloadEndInterval = time.Second
+	// maxPause keeps the requests that wait meanwhile far from their timeout.
+	maxPause = 250 * time.Millisecond
 	// maxPacedEntryCount entries span minPacedLag unless each takes under 4 ms.
 	maxPacedEntryCount = 256
 )
@@ -35,8 +37,8 @@ type followerPacing struct {
 	// spentEntries are the last confirmed entries that have spent their budget, oldest first.
 	spentEntries []releaseSample
 	followers    map[group.NodeID]followerProgress
-	// isPaused keeps the queued requests out of entries.
-	isPaused bool
+	// isActive is true if a follower was awaited at the last confirmation. isPaused prevents every proposal.
+	isActive, isPaused bool
 }
 
 // findLag returns the age at endTime of the first of spentEntries after index, and whether there was one by then.
@@ -51,19 +53,19 @@ func (p *followerPacing) findLag(index uint64, endTime time.Duration) (lag time.
 
 // pauseForFollowers follows the confirmation of the proposal at index, which has taken latency.
 func (l *leader) pauseForFollowers(index uint64, latency time.Duration) {
-	p := &l.followerPacing
-	if !l.machine.IsEntryBudgetSpent() || p.isPaused {
-		return
+	p, now := &l.followerPacing, l.loop.GetElapsed()
+	if l.machine.IsEntryBudgetSpent() {
+		p.spentEntries = append(p.spentEntries[max(len(p.spentEntries)+1-maxPacedEntryCount, 0):], releaseSample{index, now})
 	}
-	p.spentEntries = append(p.spentEntries[max(len(p.spentEntries)+1-maxPacedEntryCount, 0):], releaseSample{index, l.loop.GetElapsed()})
-	if !l.updateAwaitedFollowers() {
+	isOverloaded := len(p.spentEntries) > 0 && now-p.spentEntries[len(p.spentEntries)-1].time < overloadEndInterval
+	if p.isActive = isOverloaded && l.updateAwaitedFollowers(); !p.isActive || p.isPaused {
 		return
 	}
 	p.isPaused = true
 	l.updateFollowers()
-	l.loop.PostAfter(min(latency, maxRequestPause), func() {
+	l.loop.PostAfter(min(latency, maxPause), func() {
 		if p.isPaused = false; !l.isStopped() {
-			l.updateAwaitedFollowers()
+			p.isActive = l.updateAwaitedFollowers()
 			l.triggerPropose()
 		}
 	})

@@ -192,9 +192,6 @@ func (l *leader) proposeEntries(isTick bool) {
 		l.refuseQueuedIfUnavailable()
 		// Batch requests never open the wider window, in which they would delay the others.
 		normalCount, queuedCount := l.requests.Flow.CountQueued()
-		if l.followerPacing.isPaused {
-			normalCount, queuedCount = 0, 0
-		}
 		hasItems := len(l.internalItems) > l.deferral.itemCount || queuedCount > 0
 		if hasItems && !l.status.HandingOver {
 			if !l.hasWindow(l.weighInternalItems() + normalCount) {
@@ -220,11 +217,11 @@ func (l *leader) getDedupRetentionNanos() int64 {
 	return int64(retention)
 }
 
-// proposeEntry proposes whatever waits, if the clock permits it.
+// proposeEntry proposes whatever waits, if the clock and the pacing permit it.
 func (l *leader) proposeEntry() bool {
 	l.refuseQueuedIfUnavailable() // An entry for housekeeping or for due sends takes queued requests too.
 	unixNanos, trusted := l.config.ReadTrustedClock()
-	if !trusted || l.timeFloor.IsCollecting() {
+	if !trusted || l.timeFloor.IsCollecting() || l.followerPacing.isPaused {
 		return false
 	}
 	now, seed := l.loop.GetElapsed(), query.GenerateSeed(l.loop.GetRandom())
@@ -260,7 +257,7 @@ func (l *leader) proposeEntry() bool {
 	proposed := &outcome.Proposal{Term: l.term, ProposeTime: now, Reads: l.reads}
 	l.reads = nil
 	callers, protocolVersion := callerIndex{}, max(entry.Version, l.machine.GetProtocolVersion())
-	for !l.followerPacing.isPaused && len(proposed.Requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
+	for len(proposed.Requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
 		r, isFound := l.requests.Flow.Dequeue()
 		if !isFound {
 			break
