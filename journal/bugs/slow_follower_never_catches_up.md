@@ -23,4 +23,4 @@ Readiness was not relaxed, because a rolling restart relies on it.
 **Open part,** `much_slower_follower_stays_behind`. A follower at half of the leader's speed gains nothing, and one just above gains slowly. With the next seed, which also emptied that node's disk,
 its backlog fell from 264 entries to 15, but it was ready only after about 92 s, so that run fails. Longer pauses would let one faulty machine take nearly all of a partition's capacity.
 
-**Tests.** In `internal/protocol/partition`, `TestSlowerFollowerCatchesUpInOverload` fails without the fix, and `TestMuchSlowerFollowerCatchesUpInOverload` is the expected failure.
+**Tests.** In `internal/protocol/partition`, `TestSlowerFollowerCatchesUpInOverload` and `TestFollowerReportsItsDigestsDuringABacklog` fail without the fix, and `TestMuchSlowerFollowerCatchesUpInOverload` is the expected failure.

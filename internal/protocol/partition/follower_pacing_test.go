@@ -72,3 +72,15 @@ func TestMuchSlowerFollowerCatchesUpInOverload(t *testing.T) {
 		return nil
 	})
 }
+
+func TestFollowerReportsItsDigestsDuringABacklog(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	follower := c.groups[0].replicas[2]
+	c.groups[0].executesOnAppend, follower.digests.TriggerReport = false, func() {}
+	reportedIndex := follower.digests.ReportedIndex
+	for range 4 {
+		c.call(c.newCommand("add:a/1:a", "a/1"))
+		c.RunFor(100 * time.Millisecond)
+	}
+	require.Greater(t, follower.digests.ReportedIndex, reportedIndex)
+}
