@@ -19,10 +19,11 @@
 | After 200 CPU-s | 2,144 | at most 1,930 |
 | After 613 CPU-s | 2,397; the run was ended | at most 1,971 |
 | After 1,500 CPU-s | | 2,089 |
+| After 2,100 CPU-s | | 2,124; the run was ended |
 
 The first attempt freed positions only if the log covered their entry, which left 70 MB of them. A restored node with 256 partitions peaked at 826 MiB, and returned all 500 receipts.
 
-**Still open.** The last peak came with 190 MB of Pebble's iterators, which took 60 MB at other times. A likely cause, which I did not test, is that compactions starve on two full cores, so each iterator has more levels.
-About 450 MB for the pairs remain; only a comparison without state for each pair removes those. Neither run had become ready: the later one had used over 1,600 CPU-s.
+**Still open.** The peak of 2,089 MiB came with 190 MB of Pebble's iterators, which took 60 MB at other times. A likely cause, which I did not test, is that compactions starve on two full cores, so each iterator has more levels.
+About 450 MB for the pairs remain; only a comparison without state for each pair removes those. Neither run had become ready, so the true peak may be higher.
 
 **Test.** `TestColdStartLeavesLittleMemoryForEachPairOfPartitions` in `internal/protocol/node` counts 811 bytes for a pair without the changes, and about 500 with them. It has the expected failure for what remains of the pairs, not for the iterators.
