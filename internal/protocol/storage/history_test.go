@@ -149,6 +149,24 @@ func TestChangesSurviveARestartAndAnInterruptedLoad(t *testing.T) {
 	})
 }
 
+// A ChangeLoader keeps the position, and these changes leave no dirty row, so neither shows that the state has changed.
+func TestChangesOfOnlyStreamsReachTheHash(t *testing.T) {
+	f := newSimulatedFixture(t, 1)
+	f.openStore()
+	require.NoError(t, f.store.UpgradeFormatOffline())
+	_, source := f.openGroup(0)
+	target := f.store.OpenOfflineState(1)
+	setRows(source, 10, Position{1, 1})
+	target.FinishInstall(copyState(t, markState(t, source, Marks{IsBackup: true}), target, 1000), source.GetApplied(), nil)
+	source.Set(makeStreamKey("Le", 2), []byte("entry"))
+	source.FinishEntry(Position{2, 1})
+
+	snapshot := markState(t, source, Marks{})
+	defer snapshot.Close()
+	require.NoError(t, loadChanges(t, snapshot, target, math.MaxInt).Finish(snapshot.Position, sumStore(source).hash))
+	require.Equal(t, scanAllRows(source), scanAllRows(target))
+}
+
 func countHistoryBlocks(t *testing.T, state *State) (count int) {
 	require.NoError(t, state.store.engine.Scan(state.prefix.encodeKey(nil, keySpaceEnd), state.prefix.getEnd(), func(_, _ []byte) bool {
 		count++

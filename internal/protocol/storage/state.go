@@ -23,7 +23,10 @@ type State struct {
 	stateMarker
 	// isInEntry is true if there were writes after the last FinishEntry.
 	isInEntry bool
-	rows      *rowtable.Table
+	// hasUnfrozenWrites is true if a finished entry has writes that no checkpoint has. Those of the segment store
+	// are no dirty rows, and a ChangeLoader keeps the position.
+	hasUnfrozenWrites bool
+	rows              *rowtable.Table
 	// frozen is nil, or the checkpoint on its way to the engine. frozenMarker is that of the last one that began.
 	frozen       *checkpoint
 	frozenMarker stateMarker

@@ -85,7 +85,7 @@ func (s *State) resetRows() {
 	s.overlay.RollBack()
 	s.setFrozen(nil)
 	s.rows.Close()
-	s.rows, s.isInEntry = rowtable.New(s.store.rowBudget, &s.filter), false
+	s.rows, s.isInEntry, s.hasUnfrozenWrites = rowtable.New(s.store.rowBudget, &s.filter), false, false
 	s.filter.resetFilter(allKeys{})
 	s.reportDirtyBytes()
 	s.cancelParallelReads()
@@ -94,6 +94,7 @@ func (s *State) resetRows() {
 // FinishEntry marks the end of the writes of the entry at position. Writes
 // reach the disk only up to such a mark, atomically with its position.
 func (s *State) FinishEntry(position Position) {
+	s.hasUnfrozenWrites = s.hasUnfrozenWrites || s.isInEntry
 	s.applied, s.isInEntry = position, false
 	s.segments.FinishEntry()
 	s.rows.RedoEntries()
@@ -147,7 +148,7 @@ func (s *State) runDeferredFlushes() {
 }
 
 func (s *State) hasUnfrozenEntries() bool {
-	return s.countDirtyBytes() > 0 || s.stateMarker != s.frozenMarker || s.isSummaryUnwritten.Load()
+	return s.hasUnfrozenWrites || s.countDirtyBytes() > 0 || s.stateMarker != s.frozenMarker || s.isSummaryUnwritten.Load()
 }
 
 func (s *State) writeOldRows() {
@@ -222,7 +223,7 @@ func (s *State) freezeDirty() (isFrozen bool) {
 	s.isSummaryUnwritten.Store(false)
 	s.cancelParallelReads()
 	s.setFrozen(next)
-	s.frozenMarker, s.keptIntervalCount = s.stateMarker, 0
+	s.frozenMarker, s.keptIntervalCount, s.hasUnfrozenWrites = s.stateMarker, 0, false
 	s.reportDirtyBytes()
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
