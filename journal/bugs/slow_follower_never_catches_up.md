@@ -14,7 +14,7 @@ Each row is one run of the failed seed, on four cores of a busy machine. The fir
 | Pause only the requests, after an entry that has spent its budget | 21 s; 31 s in a second run | A follower's report of its digests waited behind its whole backlog, so it seemed stuck. It now reports every 250 ms. |
 | The same, with those reports | 64 s | Transactions and timers filled each pause, and a small entry opened the window for four large ones. |
 | One entry in flight, and a closed window after each | Over 90 s | An entry for due timers needs no window, and takes the queued requests too. |
-| **No proposal during a pause** | 8 s | |
+| **No proposal during a pause** | 8 s; 13 s in a second run, which passed every check | |
 
 Readiness was not relaxed, because a rolling restart relies on it.
 
