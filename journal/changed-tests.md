@@ -1141,6 +1141,17 @@ so a combined seed does not show that a key from before a fault expires. The oth
 | `TestContinuingReturnsLetAManualHoldEndItsComparison` replaces `TestManualHoldEndsItsComparisonWithTheFirstExactReading` | Stricter: the returns never cease. |
 | `TestSuccessiveReturnsNeitherRepeatAPaymentNorRestartTheListing` counts only first pages of the whole period | A slice has a first page too, and is no restart. |
 
+A second model read these, and the expected failures that became `TestReturnsInBothReadingsExcuseNoOmittedPayment`, `TestOverdueLookupFailsAloneOnlyIfAnotherPaymentIsFound` and `TestStoredListingIsDeletedInSteps`.
+All are as strict, but no test was left of a hold that no slice can end and whose returns then cease. `TestHoldOfAWidenedListingEndsOnceItsReturnsCease` restores that.
+
+It then changed three tests for the [second call of the first page](bugs/return_inside_first_page_hides_lost_payment.md). No further model has read these.
+
+| Change | Reason |
+|---|---|
+| `pagedListing` answers its first call without recording or altering it | Its tests time their returns and failures by the number of a call, which thus meets the same page as before. |
+| `largeLoss` counts a reading at its second page | The first one can now take two calls. The expected counts are unchanged. |
+| `TestPagesAreFetchedWhileEarlierOnesAreStored` expects two more calls | The second call of the first page, and the call ahead of the first one. |
+
 ## A write ends the check of a dependent
 
 These follow [the rule](bugs/other_owner_inherits_dependent_mark.md) that a written dependent stays. No second model has read them yet.

@@ -3,6 +3,8 @@ package matching
 // A listing is no snapshot: a payment that is returned leaves it, and if the gateway's cursor is an offset, the next page then
 // omits another one. That page may still have the earlier payment_count, if the gateway counts before it selects. So after a
 // fall of payment_count the last two pages are read again, and the first one must overlap its earlier reading.
+// If the gateway selects before it counts, a return between the two on the first page lowers no later count. So the
+// first of several pages needs two calls.
 
 import (
 	"cmp"
@@ -41,6 +43,31 @@ type pager struct {
 	lastErr                    error
 	// repeatedPageTotal is the lower payment_count for which the recent pages must be read again, or nil.
 	repeatedPageTotal *uint64
+	firstPage         firstPageCall
+}
+
+// firstPageCall describes the last call for the first of several pages.
+type firstPageCall struct {
+	period       period
+	paymentCount int
+	// unconfirmed is the answer to that call, or nil once a page has been confirmed.
+	unconfirmed *Statement
+}
+
+// confirmFirstPage returns page or the previous call's, if that one cannot have a payment that its count lacks, and otherwise nil.
+// Equal keys suffice, since a gateway that lists a snapshot needs no pause in its returns.
+func (g *pager) confirmFirstPage(requested period, page *Statement) *Statement {
+	previous := g.firstPage
+	g.firstPage = firstPageCall{period: requested, paymentCount: *page.PaymentCount}
+	switch {
+	case previous.period != requested:
+	case *page.PaymentCount >= previous.paymentCount:
+		return page
+	case previous.unconfirmed != nil && slices.EqualFunc(previous.unconfirmed.Payments, page.Payments, func(a, b Payment) bool { return a.Key == b.Key }):
+		return previous.unconfirmed
+	}
+	g.firstPage.unconfirmed = page
+	return nil
 }
 
 func (g *pager) delayRestart(now time.Duration) {
@@ -99,21 +126,30 @@ func (r *listingReader) selectNextPage() (requested period, cursor string) {
 
 func (r *listingReader) receivePage(call *pageCall) error {
 	err := call.err
+	requested, _ := r.selectNextPage()
 	if err == nil {
-		requested, _ := r.selectNextPage()
 		err = call.page.checkPeriod(requested, r.Loop.GetUnixNanos())
 	}
-	if err == nil {
-		if r.pager.recordSuccess(); r.slice != nil {
-			return r.addSlicePage(call.page)
+	if err != nil {
+		r.calls = pageCalls{}
+		if !r.pager.recordFailure(&call.reply, err, r.Loop.GetElapsed()) && r.position.PageCount > 0 {
+			return r.discardListing(err)
 		}
-		return r.addPage(call.cursor, call.page)
+		return nil
 	}
-	r.calls = pageCalls{}
-	if !r.pager.recordFailure(&call.reply, err, r.Loop.GetElapsed()) && r.position.PageCount > 0 {
-		return r.discardListing(err)
+	r.pager.recordSuccess()
+	page := call.page
+	if call.cursor == "" && page.NextCursor != "" && r.pager.repeatedPageTotal == nil {
+		page = r.pager.confirmFirstPage(requested, page)
 	}
-	return nil
+	switch {
+	case page == nil:
+		r.calls = pageCalls{}
+		return nil
+	case r.slice != nil:
+		return r.addSlicePage(page)
+	}
+	return r.addPage(call.cursor, page)
 }
 
 // addPage discards the listing if page does not fit the earlier ones.

@@ -64,7 +64,7 @@ func (l *largeLoss) runComparison(gateway executor.Client) {
 func (l *largeLoss) StartCall(call executor.Call, done func(executor.Reply)) {
 	query, _ := url.ParseQuery(call.ListQuery)
 	offset, _ := strconv.Atoi(query.Get("cursor"))
-	if offset == 0 {
+	if offset == largeLossPageSize {
 		l.readingCount++
 	}
 	listedCount, nextCursor := l.paymentCount, ""

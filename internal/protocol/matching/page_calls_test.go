@@ -57,7 +57,7 @@ func TestPagesAreFetchedWhileEarlierOnesAreStored(t *testing.T) {
 		return nil
 	}
 	p.startMatcher(gateway)
-	require.Equal(t, gateway.pageCount, gateway.callCount)
+	require.Equal(t, gateway.pageCount+2, gateway.callCount, "the first page takes two calls, each with one ahead")
 }
 
 func TestPrefetchingNeitherSkipsNorRepeatsAPage(t *testing.T) {

@@ -3,7 +3,10 @@ package partition
 import (
 	"cmp"
 	"fmt"
+	"net/url"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +53,49 @@ func TestReturnBetweenTheCountAndTheRowsOfAPageHidesNoLostPayment(t *testing.T) 
 			require.Equal(t, []string{lostListedPayment.Key}, l.listLostKeys(), "page %d, %d leaders", pageIndex, changeCount)
 		}
 	}
+}
+
+func TestReturnBetweenTheRowsAndTheCountOfTheFirstPageHidesNoLostPayment(t *testing.T) {
+	for _, racingCallCount := range []int{1, 2} {
+		for _, changeCount := range []int{1, 40} {
+			l := newPagedListing(t)
+			l.hasCounted, l.payments[listingPageSize] = true, lostListedPayment
+			l.alterPage = func(_ int, page map[string]any) {
+				if len(l.callTimes) == racingCallCount {
+					l.returnPayment(0)
+					page["payment_count"] = len(l.payments)
+				}
+			}
+			l.changeLeaders(changeCount)
+			l.leaderIndex--
+			l.RunFor(3 * time.Minute)
+			require.Equal(t, []string{lostListedPayment.Key}, l.listLostKeys(), "call %d, %d leaders", racingCallCount, changeCount)
+		}
+	}
+}
+
+func TestReturnBeforeEachSnapshotCostsNoFurtherCall(t *testing.T) {
+	l := newPagedListing(t)
+	snapshotByID := map[string][]matching.Payment{}
+	l.hasCounted, l.createPage = true, func(query url.Values) map[string]any {
+		id, offsetText, hasCursor := strings.Cut(query.Get("cursor"), "/")
+		if l.returnPayment(len(l.payments) - 1); !hasCursor {
+			id = strconv.Itoa(len(l.callTimes))
+			snapshotByID[id] = l.payments
+		}
+		offset, _ := strconv.Atoi(offsetText)
+		snapshot := snapshotByID[id]
+		end := min(offset+listingPageSize, len(snapshot))
+		page := map[string]any{"since": query.Get("since"), "until": query.Get("until"), "payment_count": len(snapshot), "payments": snapshot[offset:end]}
+		if end < len(snapshot) {
+			page["next_cursor"] = fmt.Sprint(id, "/", end)
+		}
+		return page
+	}
+	l.startNode(0)
+	l.RunFor(3 * time.Minute)
+	require.False(t, l.isHeld())
+	require.Len(t, l.callTimes, listingPageCount+1)
 }
 
 func TestReturnInsideARepeatedPageReportsNoRepeat(t *testing.T) {

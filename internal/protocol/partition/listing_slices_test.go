@@ -19,6 +19,8 @@ import (
 // returningGateway lists by period, and returns one payment before every returnInterval-th page.
 type returningGateway struct {
 	returnInterval int
+	// lastReturnCall is 0 if the returns never cease.
+	lastReturnCall int
 	// selectReturn takes the indexes of the payments that are still listed, and that of the next one in the reading.
 	selectReturn   func(listed []int, nextIndex int) int
 	isCursorOffset bool
@@ -49,7 +51,7 @@ func (g returningGateway) install(l *pagedListing) {
 		}
 		since, until = since.Truncate(g.resolution), until.Truncate(g.resolution).Add(g.resolution)
 		cursor, _ := strconv.Atoi(query.Get("cursor"))
-		if len(l.callTimes)%g.returnInterval == 0 {
+		if len(l.callTimes)%g.returnInterval == 0 && (g.lastReturnCall == 0 || len(l.callTimes) <= g.lastReturnCall) {
 			if returnable := selectIndexes(func(index int) bool { return l.payments[index].Key != lostListedPayment.Key }); len(returnable) > 0 {
 				isReturned[g.selectReturn(returnable, cursor)] = true
 			}
@@ -142,6 +144,21 @@ func TestContinuingReturnsLetAManualHoldEndItsComparison(t *testing.T) {
 	l.RunFor(3 * time.Minute)
 	require.Equal(t, []string{lostListedPayment.Key}, l.listLostKeys())
 	require.Equal(t, wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE, l.group.getLeader().paymentHolds.List[0].Stage)
+}
+
+func TestHoldOfAWidenedListingEndsOnceItsReturnsCease(t *testing.T) {
+	for _, hasLoss := range []bool{false, true} {
+		l := newPagedListing(t)
+		if hasLoss {
+			l.payments[0] = lostListedPayment
+		}
+		returningGateway{returnInterval: 10, lastReturnCall: 400, selectReturn: selectLastPayment, resolution: 24 * time.Hour}.install(l)
+		l.startNode(0)
+		l.RunFor(10 * time.Minute)
+		if require.Equal(t, hasLoss, l.isHeld()); hasLoss {
+			require.Equal(t, wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE, l.group.getLeader().paymentHolds.List[0].Stage)
+		}
+	}
 }
 
 func TestKnownBugReturnsKeepTheHoldOfAWidenedListing(t *testing.T) {

@@ -42,6 +42,8 @@ type pagedListing struct {
 	// createPage, if set, replaces the pages of payments.
 	createPage func(query url.Values) map[string]any
 	callTimes  []time.Duration
+	// Until hasCounted, the next call only gives the node payment_count. It takes no time, and bypasses callTimes and the functions above.
+	hasCounted bool
 	// rowKeys, unless nil, replaces the keys of the partition's rows. Each takes a slow page.
 	rowKeys []string
 	// leaderIndex selects the matcher whose node leads the partition.
@@ -85,20 +87,31 @@ func (l *pagedListing) Handle(request *wire.Request, respond func(*wire.Response
 	l.matchedCluster.Handle(request, respond)
 }
 
+func (l *pagedListing) selectPage(query url.Values, offset int) map[string]any {
+	end := min(offset+listingPageSize, len(l.payments))
+	page := map[string]any{"since": query.Get("since"), "until": query.Get("until"), "payment_count": len(l.payments), "payments": l.payments[min(offset, end):end]}
+	if end < len(l.payments) {
+		page["next_cursor"] = strconv.Itoa(end)
+	}
+	return page
+}
+
 func (l *pagedListing) StartCall(call executor.Call, done func(executor.Reply)) {
 	query, _ := url.ParseQuery(call.ListQuery)
 	offset, _ := strconv.Atoi(query.Get("cursor"))
+	if !l.hasCounted {
+		l.hasCounted = true
+		body, err := json.Marshal(l.selectPage(query, offset))
+		done(executor.Reply{Status: http.StatusOK, Body: body, Err: err})
+		return
+	}
 	if l.callTimes = append(l.callTimes, l.GetElapsed()); l.interceptPage != nil {
 		if reply := l.interceptPage(offset); reply != nil {
 			done(*reply)
 			return
 		}
 	}
-	end := min(offset+listingPageSize, len(l.payments))
-	page := map[string]any{"since": query.Get("since"), "until": query.Get("until"), "payment_count": len(l.payments), "payments": l.payments[min(offset, end):end]}
-	if end < len(l.payments) {
-		page["next_cursor"] = strconv.Itoa(end)
-	}
+	page := l.selectPage(query, offset)
 	if l.createPage != nil {
 		page = l.createPage(query)
 	}
