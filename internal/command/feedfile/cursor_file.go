@@ -19,7 +19,7 @@ const (
 // cursorFile is a consumer's progress. Without a path, it is never stored.
 type cursorFile struct {
 	FormatVersion int `json:"format_version"`
-	// Cursors is indexed by partition. It is empty for one that a run has begun to read from its start.
+	// Cursors is indexed by partition. It is empty for one that is read from its start, and has had no record yet.
 	Cursors map[int]string `json:"cursors"`
 	// The first OutputBytes of the file OutputPath hold the records before Cursors.
 	// OutputPath is relative to this file's directory, so that the two can be moved or copied together.

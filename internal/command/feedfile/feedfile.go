@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/library/feed"
 )
 
 const (
@@ -79,6 +80,21 @@ func writePage[T any](w *pageWriter, values []T, partition int, cursor string) e
 	w.isDirty = w.isDirty || w.cursors.Cursors[partition] != cursor
 	w.cursors.Cursors[partition] = cursor
 	return w.err
+}
+
+// saveFirstCursor saves the cursor that precedes record, before that is written. A run that resumed without one would begin
+// wherever the feed was last enabled, and report no gap.
+func (w *pageWriter) saveFirstCursor(record *client.ChangeRecord) error {
+	position, err := feed.ParseCursor(record.Cursor, uint32(record.Partition))
+	if err != nil {
+		return fmt.Errorf("the cursor of leaf %d: %w", record.LeafIndex, err)
+	}
+	position.LeafIndex = record.LeafIndex
+	cursor := string(feed.AppendCursor(nil, uint32(record.Partition), position))
+	if err := writePage[client.ChangeRecord](w, nil, record.Partition, cursor); err != nil {
+		return err
+	}
+	return w.saveCursors()
 }
 
 func (w *pageWriter) saveCursors() error {
@@ -196,11 +212,16 @@ func (s Source) copyPartition(ctx context.Context, request client.ChangeRequest,
 	if request.Limit = client.MaxFeedLimit; request.Cursor == "" {
 		request.From = client.FeedStart
 	}
+	hasSavedCursor := request.Cursor != ""
 	for page, err := range s.Client.FollowChanges(ctx, request) {
 		if options.Follows && client.GetCode(err).IsRetryable() && ctx.Err() == nil && !errors.Is(err, client.ErrClosed) {
 			options.OnRetry(fmt.Errorf("partition %d: %w", request.Partition, err))
 			continue
-		} else if err == nil {
+		}
+		if err == nil && !hasSavedCursor && len(page.Records) > 0 {
+			hasSavedCursor, err = true, writer.saveFirstCursor(&page.Records[0])
+		}
+		if err == nil {
 			err = writePage(writer, page.Records, request.Partition, page.Cursor)
 		}
 		if err != nil || page.NextLeafIndex >= endLeafIndex {

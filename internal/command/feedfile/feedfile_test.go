@@ -171,6 +171,30 @@ func TestExportReplacesOnlyLostCursors(t *testing.T) {
 	require.Equal(t, savedOutput, f.readFile(outputName))
 }
 
+// killedOutput takes a part of a page, and then ends the run before another save.
+type killedOutput struct{}
+
+func (killedOutput) Write([]byte) (int, error) { return 1, io.ErrClosedPipe }
+
+func TestCursorIsSavedBeforeTheFirstRecordIsWritten(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		f := newConsumerFixture(t, 2)
+		readChanges := func(output io.Writer) error {
+			return ReadChanges(t.Context(), Source{Client: f.client, Partitions: []int{0}},
+				ReadOptions{CursorPath: filepath.Join(f.directory, cursorName), Output: output})
+		}
+		require.ErrorIs(t, readChanges(killedOutput{}), io.ErrClosedPipe)
+		var output strings.Builder
+		if isLost {
+			f.epoch.Add(1)
+			require.Equal(t, client.CodeCursorLost, client.GetCode(readChanges(&output)))
+		} else {
+			require.NoError(t, readChanges(&output))
+			require.Equal(t, 2, strings.Count(output.String(), "\n"))
+		}
+	}
+}
+
 func TestReleasedConsumerThatWasKilledBeforeItsFirstCursorResumes(t *testing.T) {
 	f := newConsumerFixture(t, 2)
 	require.NoError(t, f.readChanges(cursorName, outputName, 0))
