@@ -40,7 +40,7 @@ The registry has weak pointers, so a temporary is neither kept nor walked. No no
 such as protobuf. Excusing the writes inside a `sync.Once` misses a counter that its body allocates. Only a second run on the changed memory tells them apart, for that one input, and doubles the cost of each run that fills a cache.
 The replay of the tests makes that comparison. For the same reason the analysis must stay for that state, and with it `build_refuses_other_element`: which element a computed index selects is undecidable.
 
-**A second run in the tests.** For a build, `sdktest` runs each invocation again before its commit, and records that run too if it differs. So one call shows a counter, wherever its memory is.
+**A second run in the tests.** For a build, `sdktest` runs each invocation [of the built module](build_repeats_fake.md) again before its commit, and records that run too if it differs. So one call shows a counter, wherever its memory is.
 A project with a counter behind a `sync.Once` and reflection, and a test with one call, built before and is refused now. `TestOneCallInATestShowsAWriteToUncheckedState` in `modulebuild` fails without it. No node changes.
 The build of `claims`, with 28,650 invocations, took 26 to 28 s of CPU in four runs, against 26 s in three. It took 36 to 41 s until the harness kept the hash of its manifest.
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/sdk/internal/guest"
 	"github.com/nivara-health/quorate/sdk/limits"
+	"github.com/nivara-health/quorate/sdk/sdktest/recording"
 )
 
 // callState is the part of a transaction that its calls use. While a callee
@@ -97,11 +98,30 @@ func extractElements[T any](list *[]T, isSelected func(T) bool) []T {
 }
 
 func (r *recordingHost) Call(importName, request string) ([]byte, *guest.Rejection) {
-	result, rejection := r.transaction.Call(importName, request)
+	runCall := r.transaction.Call
+	if r.isRepetition {
+		runCall = r.takeEarlierAnswer
+	}
+	result, rejection := runCall(importName, request)
 	answer := [][]byte{slices.Clone(result)}
 	if rejection != nil {
 		answer = [][]byte{[]byte(rejection.Code), []byte(rejection.Message)}
 	}
 	r.addCall("Call", answer, importName, request)
 	return result, rejection
+}
+
+// takeEarlierAnswer rejects a call that the first run has not made, so the two runs then differ.
+func (r *recordingHost) takeEarlierAnswer(importName, request string) ([]byte, *guest.Rejection) {
+	index := slices.IndexFunc(r.earlierCalls, func(call recording.Call) bool {
+		return call.Operation == "Call" && string(call.Arguments[0]) == importName && string(call.Arguments[1]) == request
+	})
+	if index < 0 {
+		return nil, &guest.Rejection{Code: guest.CodeHandlerError, Message: "only the second run calls " + importName + " with this request"}
+	}
+	answer := r.earlierCalls[index].Answer
+	if r.earlierCalls = slices.Delete(r.earlierCalls, index, index+1); len(answer) == 1 {
+		return slices.Clone(answer[0]), nil
+	}
+	return nil, &guest.Rejection{Code: string(answer[0]), Message: string(answer[1])}
 }

@@ -199,19 +199,9 @@ func (h *Harness) runTransaction(handler *guest.Handler, caller *sdk.Caller, dec
 	binary.BigEndian.PutUint64(input.CommandID[:], uint64(h.now.UnixMilli())<<16|0x7000)
 	binary.BigEndian.PutUint64(input.CommandID[8:], 1<<63|h.invocationCount)
 
-	declared = h.addCalleeDeclarations(handler, declared, request)
-	recordedLines := map[string]bool{}
-	beginTransaction := func() *transaction {
-		host := newTransaction(h, handler.Kind, declared)
-		host.calls.input, host.caller, host.recordedLines = input, caller, recordedLines
-		return host
-	}
-	host := beginTransaction()
+	host := newTransaction(h, handler.Kind, h.addCalleeDeclarations(handler, declared, request))
+	host.calls.input, host.caller = input, caller
 	result, rejection := h.runHandler(handler, host, input, request)
-	// The sandbox begins each run with the initial package state. So it differs from a second run that depends on a write of the first.
-	if h.getRecordingFile(handler) != nil {
-		_, _ = h.runHandler(handler, beginTransaction(), input, request)
-	}
 	h.undeclaredReads = host.undeclaredReads
 	switch {
 	case host.violation != "":

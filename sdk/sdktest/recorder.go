@@ -1,7 +1,9 @@
 package sdktest
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"os"
 	"slices"
@@ -28,64 +30,72 @@ var openRecording = sync.OnceValues(func() (*os.File, error) {
 // Use it in a test that replaces a part of the module, such as a package-level variable, with a fake.
 func (h *Harness) DisableReplay() { h.recordedBytes = maxRecordedBytes }
 
-// getRecordingFile returns nil unless a build has asked for the next invocation of handler.
-func (h *Harness) getRecordingFile(handler *guest.Handler) *os.File {
+// runHandler runs handler against host, and records the invocation if a build has asked for that.
+func (h *Harness) runHandler(
+	handler *guest.Handler, host *transaction, input *guest.Input, request []byte,
+) ([]byte, *guest.Rejection) {
 	file, err := openRecording()
 	if err != nil {
 		h.t.Fatalf("sdktest: %v", err)
 	}
 	// Harness.Run has no name, and no counterpart in the compiled module.
-	if handler.Name == "" || h.recordedBytes >= maxRecordedBytes {
-		return nil
-	}
-	return file
-}
-
-// runHandler runs handler against host, and records the invocation if a build has asked for that.
-func (h *Harness) runHandler(
-	handler *guest.Handler, host *transaction, input *guest.Input, request []byte,
-) ([]byte, *guest.Rejection) {
-	file := h.getRecordingFile(handler)
-	if file == nil {
+	if file == nil || handler.Name == "" || h.recordedBytes >= maxRecordedBytes {
 		return handler.Invoke(h.newCall(host, input), request)
 	}
 	if h.manifestHash == nil {
 		hash := sha256.Sum256(h.program.EncodeManifest())
 		h.manifestHash = hash[:]
 	}
-	recorder := &recordingHost{transaction: host}
+	first, second := &recordingHost{transaction: host}, &recordingHost{transaction: host.cloneTransaction(), isRepetition: true}
+	result, lines, rejection := h.recordRun(handler, first, input, request)
+	// The sandbox begins each run with the initial package state. So it differs from a second run that depends on a write of the first.
+	// Any other module of a test runs once, since a fake may count its calls or answer from a script.
+	if lines != nil && hex.EncodeToString(h.manifestHash) == os.Getenv(recording.ManifestHashVariable) {
+		second.earlierCalls = first.calls
+		if _, line, _ := h.recordRun(handler, second, input, request); !bytes.Equal(line, lines) {
+			lines = append(lines, line...)
+		}
+	}
+	// One Write is atomic with respect to those of parallel tests.
+	if _, err := file.Write(lines); err != nil {
+		h.t.Fatalf("sdktest: record an invocation: %v", err)
+	}
+	h.recordedBytes += len(lines)
+	return result, rejection
+}
+
+// recordRun runs handler, and returns its line of the recording, or nil if it has broken a rule.
+func (h *Harness) recordRun(
+	handler *guest.Handler, recorder *recordingHost, input *guest.Input, request []byte,
+) (result, line []byte, rejection *guest.Rejection) {
 	// The handler may change the byte slices of its request, which alias the encoding.
-	result, rejection := handler.Invoke(h.newCall(recorder, input), slices.Clone(request))
-	if host.violation != "" {
+	result, rejection = handler.Invoke(h.newCall(recorder, input), slices.Clone(request))
+	if recorder.violation != "" {
 		// The host has ended the handler, so the last call has no answer to repeat.
-		return result, rejection
+		return result, nil, rejection
 	}
 	invocation := recording.Invocation{
 		TestName: h.t.Name(), ManifestHash: h.manifestHash, HandlerName: handler.Name, Request: request,
 		Seed: input.Seed[:], CommandID: input.CommandID[:], UnixNanos: input.UnixNanos, Calls: recorder.calls, Result: result,
-		Caller:                 encodeCaller(host.caller),
+		Caller:                 encodeCaller(recorder.caller),
 		ExpiryFloorUnixSeconds: h.expiry.floorUnixSeconds,
 	}
 	if rejection != nil {
 		invocation.RejectionCode, invocation.RejectionMessage = rejection.Code, rejection.Message
 	}
 	line, err := json.Marshal(invocation)
-	if host.recordedLines[string(line)] {
-		return result, rejection
-	}
-	if host.recordedLines[string(line)] = true; err == nil {
-		// One Write is atomic with respect to those of parallel tests.
-		_, err = file.Write(append(line, '\n'))
-	}
-	if h.recordedBytes += len(line); err != nil {
+	if err != nil {
 		h.t.Fatalf("sdktest: record an invocation: %v", err)
 	}
-	return result, rejection
+	return result, append(line, '\n'), rejection
 }
 
 type recordingHost struct {
 	*transaction
 	calls []recording.Call
+	// A repetition runs no callee. It takes their answers from earlierCalls, those of the first run.
+	isRepetition bool
+	earlierCalls []recording.Call
 }
 
 func (r *recordingHost) addCall(operation string, answer [][]byte, arguments ...string) {

@@ -41,8 +41,6 @@ type transaction struct {
 	// mayScanIndexes is set for the query of a client, and stays so in its callees.
 	mayScanIndexes bool
 	indexScanCount int
-	// recordedLines is shared by the runs of one invocation, so that the build repeats equal ones once.
-	recordedLines map[string]bool
 
 	entities map[string]bool
 	// writes holds nil for a deleted row.
@@ -63,6 +61,14 @@ func newTransaction(harness *Harness, kind guest.HandlerKind, declared declarati
 		harness: harness, kind: kind, declared: declared, isReferenceWriter: harness.isReferenceWriter(kind, declared),
 		entities: map[string]bool{}, writes: map[rowAddress]*string{}, now: harness.now, mayScanIndexes: kind == guest.KindQuery,
 	}
+}
+
+// cloneTransaction returns a copy whose use leaves t unchanged.
+func (t *transaction) cloneTransaction() *transaction {
+	cloned := *t
+	cloned.entities, cloned.writes, cloned.undeclaredReads = maps.Clone(t.entities), maps.Clone(t.writes), slices.Clone(t.undeclaredReads)
+	cloned.intents, cloned.sends, cloned.calls.callees = slices.Clone(t.intents), slices.Clone(t.sends), slices.Clone(t.calls.callees)
+	return &cloned
 }
 
 func (t *transaction) Get(entity, table, key string, buffer []byte) int {

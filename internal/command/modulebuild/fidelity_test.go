@@ -131,6 +131,57 @@ func TestOneCallInATestShowsAWriteToUncheckedState(t *testing.T) {
 	}
 }
 
+// A test that failed only in the build would end early, and its later invocations would not be checked.
+func TestBuildRepeatsOnlyTheHandlersOfItsOwnModule(t *testing.T) {
+	t.Parallel()
+	const declarations = `import "sync"
+		var fakeImport = sdk.NewImport[Row, Row]("fake", "get")
+		var _ = func() bool {
+			module.Imports, module.Handlers[0] = []sdk.AnyImport{fakeImport}, module.Handlers[0].Export()
+			return true
+		}()
+		type sequence struct { once sync.Once; last *int64 }
+		var state sequence
+		func (s *sequence) getLast() reflect.Value { s.once.Do(func() { s.last = new(int64) }); return reflect.ValueOf(&s.last).Elem().Elem() }
+		var steps = []func(reflect.Value){func(last reflect.Value) { last.SetInt(last.Int() + 1) }, func(last reflect.Value) { last.SetInt(1) }}`
+	const testSource = `package main
+		import ("errors"; "testing"; "` + sdkModulePath + `/sdk"; "` + sdkModulePath + `/sdk/sdktest")
+		func TestFakes(t *testing.T) {
+			runCount, insert := 0, sdk.NewImport[Row, Row](module.Name, "insert")
+			newHarness := func(name string, run func(*sdk.Context, Row) (Row, error), imports ...sdk.AnyImport) *sdktest.Harness {
+				entity := sdk.NewEntityType(name)
+				return sdktest.New(t, &sdk.Module{Name: name, EntityTypes: []*sdk.EntityType{entity}, Imports: imports,
+					Handlers: []sdk.Handler{sdk.Command("get", run, entity.Declare("a")).Export()}})
+			}
+			fake := newHarness("fake", func(_ *sdk.Context, row Row) (Row, error) {
+				if runCount++; runCount == 3 { return row, errors.New("second call") }
+				return Row{Key: row.Key + string(rune('0'+runCount))}, nil
+			})
+			caller := newHarness("caller", func(ctx *sdk.Context, row Row) (Row, error) { runCount++; return insert.Call(ctx, row) }, insert)
+			harness := sdktest.New(t, module)
+			sdktest.Link(caller, harness, fake)
+			if _, err := sdktest.Call[Row](caller, "get", Row{Key: "a"}); err != nil || runCount != 3 { t.Fatal(err, runCount) }
+			if _, err := sdktest.Call[Row](harness, "insert", Row{Key: "a"}); err != nil || runCount != 5 { t.Fatal(err, runCount) }
+			_, _ = sdktest.Call[Row](harness, "insert", Row{Key: "a"})
+		}`
+	for stepIndex, isCounter := range []bool{true, false} {
+		directory := writeKeyedModule(t, "reflect", declarations, fmt.Sprintf(`last := state.getLast(); steps[%d](last)
+			first, _ := fakeImport.Call(ctx, Row{Key: string(rune('a' + last.Int()))})
+			second, _ := fakeImport.Call(ctx, Row{Key: "b"})
+			return first.Key + second.Key`, stepIndex))
+		if isCounter { // The module then runs once, as a callee.
+			writeSource(t, directory, "main_test.go", strings.Replace(testSource, "runCount != 3", "true", 1))
+			_, _, err := BuildAndReplayTests(t.Context(), directory)
+			require.ErrorContains(t, err, "TestFakes: handler insert behaves differently in the sandbox")
+			continue
+		}
+		writeSource(t, directory, "main_test.go", testSource)
+		_, replayedCount, err := BuildAndReplayTests(t.Context(), directory)
+		require.NoError(t, err)
+		require.Equal(t, 3, replayedCount)
+	}
+}
+
 func TestBuildReplaysOnlyItsOwnVersionOfATestThatDeploysAnother(t *testing.T) {
 	t.Parallel()
 	const declarations = `var _ = strings.Clone

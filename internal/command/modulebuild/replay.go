@@ -96,7 +96,7 @@ func replayTests(ctx context.Context, directory string, artifact *wire.Artifact,
 		return 0, fmt.Errorf("create recording directory: %w", err)
 	}
 	defer os.RemoveAll(recordingDirectory)
-	paths, err := recordTests(ctx, directory, recordingDirectory)
+	paths, err := recordTests(ctx, directory, recordingDirectory, artifact)
 	if err != nil || len(paths) == 0 {
 		return 0, err
 	}
@@ -131,7 +131,7 @@ func listTestedPackages(ctx context.Context, directory string) (importPaths []st
 }
 
 // recordTests returns the files that the tests have written to recordingDirectory.
-func recordTests(ctx context.Context, directory, recordingDirectory string) (paths []string, err error) {
+func recordTests(ctx context.Context, directory, recordingDirectory string, artifact *wire.Artifact) (paths []string, err error) {
 	importPaths, err := listTestedPackages(ctx, directory)
 	if err != nil || len(importPaths) == 0 {
 		return nil, err
@@ -139,7 +139,8 @@ func recordTests(ctx context.Context, directory, recordingDirectory string) (pat
 	command := exec.CommandContext(ctx, "go", append([]string{"test", "-count=1", "-vet=off"}, importPaths...)...)
 	command.Dir = directory
 	command.Env = append(command.Environ(), "GOOS="+runtime.GOOS, "GOARCH="+runtime.GOARCH, "GOWORK=off",
-		"GOFLAGS=-buildvcs=false", recording.DirectoryVariable+"="+recordingDirectory)
+		"GOFLAGS=-buildvcs=false", recording.DirectoryVariable+"="+recordingDirectory,
+		fmt.Sprintf("%s=%x", recording.ManifestHashVariable, sha256.Sum256(artifact.Manifest)))
 	// A failing test is the author's to see. Its invocations are compared like any others.
 	if err := command.Run(); ctx.Err() != nil || err != nil && command.ProcessState == nil {
 		return nil, fmt.Errorf("go test in %s: %w", directory, errors.Join(ctx.Err(), err))

@@ -6,6 +6,9 @@ package recording
 // each test process writes one file, a JSON Invocation on each line.
 const DirectoryVariable = "QUORATE_SDKTEST_RECORDING"
 
+// ManifestHashVariable names the environment variable with the hexadecimal ManifestHash of the module that is built.
+const ManifestHashVariable = "QUORATE_SDKTEST_MANIFEST_HASH"
+
 // Invocation is one run of a handler.
 type Invocation struct {
 	TestName string
