@@ -1154,7 +1154,9 @@ It then changed three tests for the [second call of the first page](bugs/return_
 
 ## A write ends the check of a dependent
 
-These follow [the rule](bugs/other_owner_inherits_dependent_mark.md) that a written dependent stays. No second model has read them yet.
+These follow [the rule](bugs/other_owner_inherits_dependent_mark.md) that a written dependent stays. A second model has read them, and found them as strict as that rule allows.
+The written case no longer shows that the payment keeps the row, since the write does; the unwritten case still does. The deleted tests required that the row stays, which `TestWrittenDependentLastsAsLongAsAnyNewOwner`
+and `TestVerdictSparesACheckedDependentThatWasWrittenDuringItsRound` still require.
 
 | Change | Reason |
 |---|---|

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"testing"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // futureUnixSeconds stays above the floor of raiseFloorAboveWrites.
@@ -51,17 +55,21 @@ func TestDependentStaysWhileAPaymentFromBeforeItsOwnersDeletionIsUnfinished(t *t
 	}
 }
 
-// newKeptDependentCluster has deleted the owner a/1, and kept its checked dependent.
 func newKeptDependentCluster(t *testing.T, dependentID string) expiringCluster {
 	c := newExpiringCluster(t)
+	c.keepDependent(dependentID)
+	return c
+}
+
+// keepDependent deletes the owner a/1, and keeps its checked dependent.
+func (c expiringCluster) keepDependent(dependentID string) {
 	c.putRow("a/1", "claim", oldUnixSeconds, "?"+dependentID)
 	c.run(fmt.Sprintf("date:%s:claim:%d put:%[1]s:keep:1", dependentID, 2*startUnixSeconds), dependentID)
 	c.setRetention(rowRetention, 0, 1)
 	c.runPass(0)
 	c.deliverAll()
-	require.False(t, c.hasRow("a/1", "claim"))
-	require.True(t, c.hasRow(dependentID, "claim"))
-	return c
+	require.False(c.t, c.hasRow("a/1", "claim"))
+	require.True(c.t, c.hasRow(dependentID, "claim"))
 }
 
 func formatDependentWrite(dependentID string) string {
@@ -170,4 +178,38 @@ func TestKeptDependentIsDeletedOnceItsHandlerOrItsOwnTimePermits(t *testing.T) {
 			c.requireReplayMatches()
 		}
 	}
+}
+
+// newKeptProtocol4Cluster has kept the checked dependent b/1 under protocol 4, which stores no mark. Its key has the new owner a/3.
+func newKeptProtocol4Cluster(t *testing.T) expiringCluster {
+	c := expiringCluster{newTestClusterAtVersion(t, version.Fourth, 0, 1)}
+	c.deployArtifact(coretest.NewExpiringArtifact(1))
+	c.keepDependent("b/1")
+	c.putRow("a/3", "claim", futureUnixSeconds, "?b/1")
+	return c
+}
+
+func TestWriteAfterTheUpgradeKeepsACheckedDependentOfProtocol4(t *testing.T) {
+	for script, isKept := range map[string]bool{formatDependentWrite("b/1"): true, "delete:b/1:keep": false} {
+		c := newKeptProtocol4Cluster(t)
+		c.protocolVersion = version.Fifth
+		c.run(script, "b/1")
+		c.runPass(1)
+		require.Equal(t, isKept, c.hasRow("b/1", "claim"), script)
+		c.requireNoMarks()
+		c.requireReplayMatches()
+	}
+}
+
+func TestWriteBeforeTheUpgradeKeepsACheckedDependentOfProtocol4(t *testing.T) {
+	c := newKeptProtocol4Cluster(t)
+	c.run(formatDependentWrite("b/1"), "b/1")
+	c.protocolVersion = version.Fifth
+	c.runPass(1)
+	knownbug.ExpectFailure(t, "upgrade_deletes_written_dependent", func() error {
+		if !c.hasRow("b/1", "claim") {
+			return errors.New("the dependent b/1 is deleted, although a command has written it for the owner a/3")
+		}
+		return nil
+	})
 }

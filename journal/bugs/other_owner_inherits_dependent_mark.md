@@ -23,6 +23,6 @@ The changelog has the step. The claims example refuses a change once the provide
 | While a written mark exists, offer every row above the floor to its handler, only for the names | A handler run for each row of the module, on all partitions. It would close the owner that is dated ahead, but not the kept one. |
 | Keep the first fix where the dependent's key contains the owner's entity ID and key | A provider and a member can have the same ID. |
 
-**Not covered.** A checked record that protocol 4 has stored does not show earlier writes. It becomes a mark of the present row, which its handler then judges, as under protocol 4.
+**Not covered.** A checked record that protocol 4 has stored does not show [the writes under that protocol](upgrade_deletes_written_dependent.md).
 
 **Tests.** `TestWrittenDependentLastsAsLongAsAnyNewOwner` in `internal/core` fails without the fix. `TestHarnessKeepsAWrittenDependentOfANewOwner` has the case in `sdk/sdktest`.

@@ -4041,8 +4041,10 @@ type ExpiryState struct {
 	// The stored DependentMarks, and the last serial.
 	MarkCount      uint64 `protobuf:"varint,7,opt,name=mark_count,json=markCount,proto3" json:"mark_count,omitempty"`
 	LastMarkSerial uint64 `protobuf:"varint,8,opt,name=last_mark_serial,json=lastMarkSerial,proto3" json:"last_mark_serial,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A pass has left no dependent of protocol 4, so a write need not look for one.
+	HasAdoptedDependents bool `protobuf:"varint,9,opt,name=has_adopted_dependents,json=hasAdoptedDependents,proto3" json:"has_adopted_dependents,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ExpiryState) Reset() {
@@ -4129,6 +4131,13 @@ func (x *ExpiryState) GetLastMarkSerial() uint64 {
 		return x.LastMarkSerial
 	}
 	return 0
+}
+
+func (x *ExpiryState) GetHasAdoptedDependents() bool {
+	if x != nil {
+		return x.HasAdoptedDependents
+	}
+	return false
 }
 
 // FullScrubStep hashes the next keys of a FullScrub into the output digest.
@@ -6077,7 +6086,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"u\n" +
 	"\x11ExpiredDependents\x122\n" +
 	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x12,\n" +
-	"\x04rows\x18\x02 \x03(\v2\x18.quorate.v1.DependentRowR\x04rows\"\xbc\x02\n" +
+	"\x04rows\x18\x02 \x03(\v2\x18.quorate.v1.DependentRowR\x04rows\"\xf2\x02\n" +
 	"\vExpiryState\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.quorate.v1.ExpiryStatusR\x06status\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12#\n" +
@@ -6087,7 +6096,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0eexpiring_names\x18\x06 \x03(\tR\rexpiringNames\x12\x1d\n" +
 	"\n" +
 	"mark_count\x18\a \x01(\x04R\tmarkCount\x12(\n" +
-	"\x10last_mark_serial\x18\b \x01(\x04R\x0elastMarkSerial\"\x0f\n" +
+	"\x10last_mark_serial\x18\b \x01(\x04R\x0elastMarkSerial\x124\n" +
+	"\x16has_adopted_dependents\x18\t \x01(\bR\x14hasAdoptedDependents\"\x0f\n" +
 	"\rFullScrubStep\"c\n" +
 	"\tFullScrub\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +

@@ -1604,6 +1604,7 @@ func (m *ExpiryState) CloneVT() *ExpiryState {
 	r.FailedRowCount = m.FailedRowCount
 	r.MarkCount = m.MarkCount
 	r.LastMarkSerial = m.LastMarkSerial
+	r.HasAdoptedDependents = m.HasAdoptedDependents
 	if rhs := m.Status; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.ExpiryStatus }); ok {
 			r.Status = vtpb.CloneVT()
@@ -6105,6 +6106,16 @@ func (m *ExpiryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasAdoptedDependents {
+		i--
+		if m.HasAdoptedDependents {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.LastMarkSerial != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastMarkSerial))
 		i--
@@ -9396,6 +9407,9 @@ func (m *ExpiryState) SizeVT() (n int) {
 	}
 	if m.LastMarkSerial != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastMarkSerial))
+	}
+	if m.HasAdoptedDependents {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19861,6 +19875,26 @@ func (m *ExpiryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAdoptedDependents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAdoptedDependents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33238,6 +33272,26 @@ func (m *ExpiryState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAdoptedDependents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAdoptedDependents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,6 +46,9 @@ func (s *Sweeper) InvalidateMark(write *corepb.Row) {
 		if s.readMark(expiry, write.Key) != nil {
 			s.removeMark(expiry, write.Key)
 		}
+		if s.mayHaveUnmarkedDependents(expiry) {
+			s.removeUnmarked(expiry, write.Key)
+		}
 	}
 }
 

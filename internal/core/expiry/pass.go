@@ -110,6 +110,9 @@ func (s *Sweeper) finishPass(expiry *corepb.ExpiryState) {
 	status.NextPassUnixNanos = s.base.Metadata.LogUnixNanos + restNanos
 	status.PassCount, status.KeptRowCount, status.FailedRowCount = status.PassCount+1, expiry.KeptRowCount, expiry.FailedRowCount
 	resetPass(expiry)
+	if s.mayHaveUnmarkedDependents(expiry) {
+		s.finishAdoption(expiry)
+	}
 }
 
 // listPrefixes returns those of the keys that a pass reads, in order.

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // uncheckedDeletion is a deletion below version.CheckedExpiry.
@@ -115,4 +116,25 @@ func (s *Sweeper) applyDependents(message *corepb.ExpiredDependents) {
 // adoptUnmarked takes a dependent of protocol 4 under protocol 5. Its key may have a newer row by now, so that stays unless a handler judges it.
 func (d *deletion) adoptUnmarked(row *wire.DependentRow) (isFinished bool) {
 	return !row.NeedsCheck || d.deleteOrMark(row)
+}
+
+// mayHaveUnmarkedDependents is true from the upgrade until a pass has adopted every record of protocol 4.
+func (s *Sweeper) mayHaveUnmarkedDependents(expiry *corepb.ExpiryState) bool {
+	return !expiry.HasAdoptedDependents && version.CheckedExpiry.AppliesAt(s.base.Metadata.Version)
+}
+
+// removeUnmarked precedes a write of the row under rowKey, which the record must then no longer stand for.
+func (s *Sweeper) removeUnmarked(expiry *corepb.ExpiryState, rowKey []byte) {
+	if key := makeDependentKey(expiry, unmarkedKind, rowKey); s.base.Store.Get(key) != nil {
+		s.base.Store.Delete(key)
+	}
+}
+
+// finishAdoption follows a pass. One that has begun under protocol 4 can leave records.
+func (s *Sweeper) finishAdoption(expiry *corepb.ExpiryState) {
+	expiry.HasAdoptedDependents = true
+	s.base.Store.Scan(makeDependentKey(expiry, unmarkedKind, nil), makeDependentKey(expiry, markKind, nil), func(_, _ []byte) bool {
+		expiry.HasAdoptedDependents = false
+		return false
+	})
 }
