@@ -1184,3 +1184,12 @@ No second model has read this yet.
 | Change | Reason |
 |---|---|
 | `TestStrongReadOfAnotherPartitionHasNoEarlierTime` in `internal/protocol/node` replaces `TestKnownBugStrongReadOfAnotherPartitionCanHaveAnEarlierTime` | [The fix](bugs/strong_read_time_across_partitions.md) is in the node, which the partition harness lacks. The skew of 200 ms and the assertion are the same, and it adds lost messages and a step of the clocks. |
+
+## Two checks of the simulator
+
+Both failed on `4b6160ad` for behavior that the manual states. No second model has read them yet.
+
+| Change | Reason |
+|---|---|
+| A partition may answer `too_old` to the event `accepted` of a transfer that the operator has declined. Its escalation must not get that answer, and after a resend the operator must get a review for `event_after_resolution`. | In seed 14007017 the operator resent a transfer, the bank accepted and declined it, and the operator declined it 0.2 s before the event of the acceptance arrived. That refusal is how a partition tells the node to [escalate](../docs/modules/later-payments.md#late-returns-and-lost-payments), and the gateway never sees it. The check allowed it only after `resolve applied`, and required no review. The module's last status equalled the bank's. The seed fails again if `RecordStatedOutcome` ignores the resend. |
+| `rebootSurvivor` also waits until the rebooted machine's replicas have caught up. `requireSameEpochs` is unchanged. | In seed 14007062 a machine rebooted while the control group had three running voters of four, which causes a [cold start](../docs/operating/regions.md#a-further-failure). Only claims were awaited, and they need no control group. Its epoch began 47 ms before the region returned, but after the epochs were read, so the return was blamed. The wait also requires that this cold start ends without the region. |

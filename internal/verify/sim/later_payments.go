@@ -73,8 +73,11 @@ type achTransfer struct {
 	key, keySpace string
 	// staysPaid is true if the bank has accepted it, and will neither decline nor return it.
 	staysPaid bool
-	// isResent is true if the operator has resent it after its decline.
-	isResent bool
+	// resendTime is 0 unless the operator has resent it. executionTime is that of the bank's last execution of a send.
+	resendTime, executionTime time.Duration
+	// isDeclinedByOperator is true if the operator has resolved it as declined. isAcceptanceRefused is true if an event
+	// has stated its acceptance afterwards, and isEventReviewed if the operator has then had a review of an event.
+	isDeclinedByOperator, isAcceptanceRefused, isEventReviewed bool
 	// receiptTime is 0 unless its command has had a receipt.
 	receiptTime time.Duration
 	// isOverruled is true if the operator has ended its look-ups, so that only an event reports its return.
@@ -192,7 +195,7 @@ func (a *achWorkload) runBankTick() {
 		}
 		transfer := a.transfers[slices.IndexFunc(a.transfers, func(sent *achTransfer) bool { return sent.id == id })]
 		a.require(transfer.status == "" || transfer.status == gatewaystub.OutcomeDeclined, "P3: transfer %s was sent again after its acceptance", id)
-		transfer.key, transfer.keySpace = call.Key, call.KeySpace
+		transfer.key, transfer.keySpace, transfer.executionTime = call.Key, call.KeySpace, a.GetElapsed()
 		if transfer.status, a.transferByKey[call.Key] = call.Outcome, transfer; call.Outcome == gatewaystub.OutcomeAccepted {
 			applied, returned := gatewaystub.OutcomeApplied, gatewaystub.OutcomeReturned
 			a.scheduleEvent(call.Key, transfer, call.Outcome)
@@ -250,7 +253,12 @@ func (a *achWorkload) repeatEvent(transfer *achTransfer, event *wire.EffectOpera
 		operation := event.CloneVT()
 		operation.OperationId = a.generateID(0)
 		a.sendRequest(drawElement(a.random, a.machines...), wrapOperation(a.getPartition(transfer), operation), func(response *wire.Response) {
-			a.require(response.Code != wire.Code_CODE_TOO_OLD || transfer.isOverruled, "an event of transfer %s was refused: %s", transfer.id, response.Message)
+			if response.Code == wire.Code_CODE_TOO_OLD && !transfer.isOverruled {
+				isLateAcceptance := transfer.isDeclinedByOperator && event.AnnouncedOutcome == wire.EffectOutcome_EFFECT_OUTCOME_ACCEPTED
+				a.require(isLateAcceptance && event.Action == wire.EffectAction_EFFECT_ACTION_ANNOUNCE,
+					"an event of transfer %s was refused: %s", transfer.id, response.Message)
+				transfer.isAcceptanceRefused = true
+			}
 			a.require(response.Code != wire.Code_CODE_NOT_FOUND || a.mayHaveLostOutputs(), "the event of transfer %s has found no payment", transfer.id)
 			switch {
 			case response.Code == wire.Code_CODE_OK, response.Code == wire.Code_CODE_NOT_FOUND && !event.AnnouncedOutcome.IsFinished():
@@ -288,10 +296,24 @@ func (a *achWorkload) selectResolution(intent *wire.Intent) (_ wire.EffectAction
 	return wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, true
 }
 
-func (a *achWorkload) recordResend(key string) {
-	if transfer := a.transferByKey[key]; transfer != nil {
-		transfer.isResent = true
+// recordResolution takes the operator's action on intent, which may be that of another module.
+func (a *achWorkload) recordResolution(intent *wire.Intent, action wire.EffectAction) {
+	transfer := a.transferByKey[intent.Key]
+	if transfer == nil {
+		return
 	}
+	if action == wire.EffectAction_EFFECT_ACTION_RESEND {
+		transfer.resendTime = a.GetElapsed()
+	}
+	transfer.isDeclinedByOperator = transfer.isDeclinedByOperator || action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED
+	transfer.isEventReviewed = transfer.isEventReviewed || slices.Contains(intent.ReviewReasons, wire.ReviewReason_REVIEW_REASON_EVENT_AFTER_RESOLUTION)
+}
+
+// lacksEventReview reports whether the operator has yet to see a refused acceptance of transfer. After a resend,
+// the decline that the operator has seen may be that of the first execution.
+func (a *achWorkload) lacksEventReview(transfer *achTransfer) bool {
+	return transfer.isAcceptanceRefused && !transfer.isEventReviewed && 0 < transfer.resendTime && transfer.resendTime < transfer.executionTime &&
+		!a.nemesis.hasRollbackBetween(transfer.resendTime, a.GetElapsed())
 }
 
 // achHistory is the module's row of a transfer.
@@ -367,8 +389,11 @@ func (a *achWorkload) verifyTransfers() {
 			isAwaitingReview = a.isAwaitingReview(transfer)
 			return isAwaitingReview
 		})
+		a.waitUntil(fmt.Sprintf("a review of the acceptance of transfer %s", transfer.id), func() bool {
+			return !a.lacksEventReview(transfer) || a.operator.waitForRecovery()
+		})
 		history := strings.Join(row.Statuses, " ")
-		if transfer.isResent && row.IsLost {
+		if transfer.resendTime != 0 && row.IsLost {
 			history = strings.Replace(history, "pending accepted declined pending", "pending", 1)
 		}
 		if transfer.isOverruled {

@@ -118,8 +118,8 @@ func (o *operator) resolveIntents(partition group.ID) {
 		} else if o.hasProcedures && !o.keepsOldestProtocol && o.drawChance(0.3) {
 			action = wire.EffectAction_EFFECT_ACTION_RESEND
 			o.counts[counterIntentResent]++
-			o.ach.recordResend(intent.Key)
 		}
+		o.ach.recordResolution(intent, action)
 		o.counts[counterIntentResolved]++
 		if c := o.workload.findClaim(intent); c != nil {
 			c.isResolved = c.isResolved || action != wire.EffectAction_EFFECT_ACTION_RESEND

@@ -231,6 +231,10 @@ func (r *regions) rebootSurvivor() {
 	r.runFor(r.drawDuration(time.Second))
 	m.startProcess()
 	r.verifier.requireService()
+	// No claim needs the control group, so its cold start may still be ahead.
+	r.waitUntil("the replicas of the rebooted machine to catch up", func() bool {
+		return m.node != nil && !slices.ContainsFunc(m.node.ListReplicas(), r.isBehind)
+	})
 }
 
 // wipeSecondRegion leaves the data in one region. No receipt may be lost, and no operator is needed.
