@@ -115,6 +115,14 @@ func (i *instance) run(ctx context.Context) (err error) {
 		return fmt.Errorf("backup: %w", err)
 	}
 	defer closeBackups()
+	i.gatewayClient = httpgateway.New()
+	defer i.gatewayClient.Close()
+	// The connections of a replaced credential can double their count for a while.
+	i.gatewayClient.MaxConnectionCount = getConnectionLimit() / 4
+	// This precedes StartWatch, with which a restored node stops the old cluster for good.
+	if err := i.gatewayClient.AddGateways(i.config.Cluster.Gateways, i.logger); err != nil {
+		return err
+	}
 	i.faults = make(chan error, 1)
 	var stopWatching func()
 	i.successors, stopWatching, err = successor.StartWatch(ctx, successor.WatchConfig{
@@ -147,14 +155,9 @@ func (i *instance) run(ctx context.Context) (err error) {
 	})
 	i.transport, i.telemetry = i.createTransport(), i.openTelemetry()
 	defer i.telemetry.closeTracer()
-	i.gatewayClient = httpgateway.New()
-	// The connections of a replaced credential can double their count for a while.
-	i.gatewayClient.GetUnixNanos, i.gatewayClient.MaxConnectionCount = i.runtime.GetUnixNanos, getConnectionLimit()/4
+	i.gatewayClient.GetUnixNanos = i.runtime.GetUnixNanos
 	defer func() { err = i.closeComponents(err) }()
 	if err := i.checkPlacement(); err != nil {
-		return err
-	}
-	if err := i.gatewayClient.AddGateways(i.config.Cluster.Gateways, i.logger); err != nil {
 		return err
 	}
 
