@@ -131,6 +131,24 @@ func TestRestoreThatDiscardsABackupNeedsItsRecord(t *testing.T) {
 	l.restoreToNode("--name", secondName, "--no-roll-forward")
 }
 
+func TestRestoreThatDiscardsABackupRefusesOneWhoseDeletionHasBegun(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	firstName := l.createBackup(l.old.GetClusterFilePath())
+	l.registerProvider(l.old.Client, 0)
+	l.createBackup(l.old.GetClusterFilePath())
+	l.waitUntilArchived()
+	l.old.Nodes[0].Kill()
+	marker := export.DeletionPrefix + firstName + "-KILLED"
+	store := blobtest.Open(t, l.location)
+	require.NoError(t, store.Write(t.Context(), marker, nil))
+
+	result := l.runRestore(1, filepath.Join(t.TempDir(), "restored"), "--name", firstName, "--no-roll-forward", "--node-url", "http://"+reserveAddress(t))
+	require.Contains(t, result.stderr, "another command has begun to delete it")
+	l.restoreToNode("--name", firstName)
+	require.NoError(t, store.Delete(t.Context(), marker))
+	l.restoreToNode("--name", firstName, "--no-roll-forward")
+}
+
 func TestRestoreFromAnotherLocationOrOntoANewArchiveContinuesTheSchedule(t *testing.T) {
 	location, newArchivePath := blobtest.NewDirectory(t), t.TempDir()
 	require.NoError(t, os.MkdirAll(location.URL, 0o700))

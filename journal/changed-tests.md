@@ -1169,6 +1169,20 @@ and `TestVerdictSparesACheckedDependentThatWasWrittenDuringItsRound` still requi
 |---|---|
 | `TestRestoreRefusesABackupOfDisksOlderThanTheArchive` requires that `backup delete` refuses that backup, and then adds `--cluster-is-gone` | The deletion only makes the last restore choose the earlier backup. It is [refused now](bugs/delete_trusts_lagging_archive.md), rightly: the old disks have served, and `--no-roll-forward` restores that history. A model that did not write the refusal made this change. The other assertions are the same. |
 
+A second model has read that, and found it as strict: the last restore and its payments are checked as before, and the refusal is new.
+It has also read these, which are as strict or stricter:
+
+- `TestNodeThatMayNotListWritesNoBackupUnderARetiredKey` requires the refusal that it expected to fail, and still recovers a backup with `--use-retired-keys`.
+- `TestNodesWriteABackupRightAfterAnAcceptedLoss` only gains assertions.
+
+## Markers of deletions
+
+No second model has read this yet.
+
+| Change | Reason |
+|---|---|
+| In `TestConcurrentDeletionsKeepABackup`, the other command lists no markers | It would now [give way](bugs/deletion_relies_on_its_undo.md), and the undo would not be reached. The assertions are the same. `TestConcurrentDeletionsKeepABackupWithoutAnUndo` has the same interleavings with markers. |
+
 ## Slow archives and lost deployments
 
 | Change | Reason |

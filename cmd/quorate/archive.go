@@ -298,7 +298,7 @@ func rekeyLocations(ctx context.Context, locations []quorumstore.Location) error
 	for _, location := range locations {
 		archive, foreignKind := ledger.NewArchive(quorumstore.NewUnchecked(location.Store)), findForeignKind(ctx, location.Store)
 		objectCount, rewrittenCount, err := location.Store.RekeyAll(ctx, func(name string) bool {
-			if name == export.RetiredKeyPrefix {
+			if name == export.RetiredKeyPrefix || name == export.DeletionPrefix {
 				return false
 			}
 			if isBackup := backup.IsObjectName(name); foreignKind == kindBackups && isBackup || foreignKind == kindArchive && !isBackup {

@@ -6,6 +6,12 @@
 
 **Cause.** A rekey reads an object and writes it back. A deletion between the two is undone.
 
-**Why it is open.** Only a write on condition that the object is unchanged closes that gap, and a directory has none. The rekey cannot delete such a backup either, since it looks like one whose parts are missing for a while. No fix was tried.
+**Why it is open.** Only a write on condition that the object is unchanged closes that gap, and a directory has none. The rekey cannot delete such a backup either, since it looks like one whose parts are missing for a while. No fix was tried. These were considered:
+
+| Option | Why not |
+|---|---|
+| `If-Match` on S3, and `RENAME_EXCHANGE` in a directory | NFS has no such rename, and a shared directory is usually that. |
+| The rekey marks each backup, as a [deletion](deletion_relies_on_its_undo.md) does | It needs the right to delete, and a killed rekey would stop every prune, which is worse. |
+| A deletion's marker stays, and readers ignore a marked backup without parts | It changes the listing, the rekey and the restore's choice, and markers need a retention of their own. |
 
 **Test.** `TestRekeyRestoresNoDeletedObject` is an expected failure.

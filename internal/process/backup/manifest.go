@@ -121,7 +121,7 @@ func validateName(name string) error {
 }
 
 var objectNamePattern = regexp.MustCompile(strings.ReplaceAll(
-	`^backups/(identity|manifests/(NAME)?|restores/([\dT.]+Z-NAME)?|parts/(NAME/(\d{5,}/(\d{8})?)?)?)?$`, "NAME", nameExpression))
+	`^backups/(identity|manifests/(NAME)?|restores/([\dT.]+Z-NAME)?|deletions/(NAME-[A-Z2-7]+)?|parts/(NAME/(\d{5,}/(\d{8})?)?)?)?$`, "NAME", nameExpression))
 
 // IsObjectName reports whether name is that of an object of backups or, ending with "/", of a directory of them.
 func IsObjectName(name string) bool { return objectNamePattern.MatchString(name) }

@@ -26,7 +26,7 @@ type PruneOptions struct {
 	DryRun bool
 	// CheckHistory is required.
 	CheckHistory HistoryCheck
-	// OnSkip, if set, receives each backup that replaces no other, with an ErrNotInHistory.
+	// OnSkip, if set, receives each backup that replaces no other, with an ErrNotInHistory or ErrDeletionBegun.
 	OnSkip func(name string, err error)
 	// OnDelete receives each backup's name after its deletion.
 	OnDelete func(name string)
@@ -76,7 +76,7 @@ func Prune(ctx context.Context, store ObjectStore, options PruneOptions) (err er
 		if len(plan.complete) == 0 || base.Err == nil {
 			return errors.Join(p.deletePlanned(ctx, plan), damageErr)
 		}
-		if errors.Is(base.Err, ErrNotInHistory) {
+		if isSkippable(base.Err) {
 			if p.OnSkip != nil {
 				p.OnSkip(base.Name, base.Err)
 			}

@@ -88,8 +88,15 @@ func checkPartitionHistory(ctx context.Context, archive Archive, id group.ID, re
 func checkReplacement(ctx context.Context, store ObjectStore, checkHistory HistoryCheck, replacement, replaced *Manifest) error {
 	if err := checkHistory(ctx, replacement, replaced); err != nil {
 		return err
+	} else if err := RequireNoDeletion(ctx, store, replacement.Name); err != nil {
+		return err
 	}
 	return readChainParts(ctx, store, replacement)
+}
+
+// isSkippable reports whether an error of checkReplacement excludes an intact backup, so that another may be tried.
+func isSkippable(err error) bool {
+	return errors.Is(err, ErrNotInHistory) || errors.Is(err, ErrDeletionBegun)
 }
 
 // readChainParts compares each part that a restore of manifest reads with its hash.
@@ -127,7 +134,7 @@ func findReplacement(ctx context.Context, store ObjectStore, name string, checkH
 		if err = checkReplacement(ctx, store, checkHistory, listed.Manifest, replaced); err == nil {
 			return listed.Name, nil
 		}
-		if lastErr = fmt.Errorf("backup %s: %w", listed.Name, err); !errors.Is(err, ErrNotInHistory) && !blobstore.IsUndecryptable(err) {
+		if lastErr = fmt.Errorf("backup %s: %w", listed.Name, err); !isSkippable(err) && !blobstore.IsUndecryptable(err) {
 			break
 		}
 	}

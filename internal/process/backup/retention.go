@@ -181,7 +181,7 @@ func deleteObjects(ctx context.Context, store ObjectStore, name string, guard *d
 		}
 		objectCount++
 	}
-	for _, prefix := range []string{manifestPrefix + name, partPrefix + name + "/"} {
+	for _, prefix := range []string{manifestPrefix + name, export.DeletionPrefix + name, partPrefix + name + "/"} {
 		objectNames, err := store.List(ctx, prefix)
 		objectNames = slices.DeleteFunc(objectNames, func(name string) bool { return !IsObjectName(name) })
 		if err == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"strings"
@@ -62,6 +63,11 @@ func (b bucketBackend) ReadRange(ctx context.Context, name string, offset, lengt
 	}
 	defer reader.Close()
 	return readContent(ctx, reader, reader.Size()-offset, length)
+}
+
+// IsDenied reports whether a request has failed for lack of a permission.
+func IsDenied(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || gcerrors.Code(err) == gcerrors.PermissionDenied
 }
 
 func hasStatus(err error, statusCode int) bool {

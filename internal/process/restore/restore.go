@@ -23,6 +23,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/provision"
@@ -265,10 +266,19 @@ func (r *restoration) runAttempt(ctx context.Context, buildCut func(context.Cont
 // A restore with NewArchive discards nothing of the original's history.
 func (r *restoration) recordRestore(ctx context.Context) error {
 	recordErr := backup.RecordRestore(ctx, r.Backups, r.Cut.Manifest.Name, r.Cluster.RestoreTime)
-	// A deletion that has not seen the record has removed the manifest by now.
+	// A deletion that has not seen the record has its marker, or has removed the manifest by now.
+	deletionErr := backup.RequireNoDeletion(ctx, r.Backups, r.Cut.Manifest.Name)
 	if _, err := backup.ReadManifest(ctx, r.Backups, r.Cut.Manifest.Name); err != nil {
 		return fmt.Errorf("confirm that the backup was not deleted during the restore: %w", err)
-	} else if recordErr == nil {
+	}
+	// A marker may be that of a killed command, so it bars only a restore that would leave no later backup.
+	if deletionErr != nil && !r.NewArchive {
+		if err := backup.CheckLaterBackupsAreKept(ctx, r.Backups, r.cut.Report); err != nil {
+			return fmt.Errorf("%w: %w; if no such command runs, remove the objects %s%s-* and repeat this",
+				err, deletionErr, export.DeletionPrefix, r.Cut.Manifest.Name)
+		}
+	}
+	if recordErr == nil {
 		return nil
 	}
 	if !r.NewArchive {

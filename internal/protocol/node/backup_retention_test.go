@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -204,6 +207,76 @@ func (s *interleavedBackupStore) Delete(ctx context.Context, name string) error 
 	return s.Store.Delete(ctx, name)
 }
 
+// unwritableBackupStore fails each write under prefix with err.
+type unwritableBackupStore struct {
+	backup.ObjectStore
+	prefix string
+	err    error
+}
+
+func (s unwritableBackupStore) Write(ctx context.Context, name string, blocks ...[]byte) error {
+	if strings.HasPrefix(name, s.prefix) {
+		return s.err
+	}
+	return s.ObjectStore.Write(ctx, name, blocks...)
+}
+
+func TestConcurrentDeletionsKeepABackupWithoutAnUndo(t *testing.T) {
+	noUndo, denied := unwritableBackupStore{prefix: export.ManifestPrefix, err: context.Canceled}, unwritableBackupStore{err: fs.ErrPermission}
+	full := unwritableBackupStore{err: syscall.ENOSPC}
+	for name, test := range map[string]struct{ prune, delete unwritableBackupStore }{
+		"killed": {noUndo, noUndo}, "both denied": {denied, denied}, "prune denied": {denied, noUndo}, "full location": {full, full},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startChainTest(t)
+			c.requireBackup(backup.CreateOptions{Store: c.store})
+			for _, isPruneInterrupted := range []bool{true, false} {
+				later := c.requireBackup(backup.CreateOptions{Store: c.store})
+				runInterrupted := func(store backup.ObjectStore) {
+					test.prune.ObjectStore = store
+					_, _ = c.pruneLater(test.prune, 2*time.Hour)
+				}
+				runOther := func(store backup.ObjectStore) {
+					test.delete.ObjectStore = store
+					_ = backup.Delete(t.Context(), test.delete, later.Name, acceptHistory)
+				}
+				if !isPruneInterrupted {
+					runInterrupted, runOther = runOther, runInterrupted
+				}
+				runInterrupted(&interleavedBackupStore{Store: c.store, beforeDelete: func() { runOther(c.store) }})
+				require.NotEmpty(t, c.listUsable())
+			}
+		})
+	}
+}
+
+func TestPruneEndsAKilledDeletionEvenAtAFullLocation(t *testing.T) {
+	c := startChainTest(t)
+	direct := backup.CreateOptions{Store: c.store}
+	first, second, marked := c.requireBackup(direct), c.requireBackup(direct), c.requireBackup(direct)
+	require.NoError(t, c.store.Write(t.Context(), export.DeletionPrefix+marked.Name+"-KILLED", nil))
+	full := unwritableBackupStore{ObjectStore: c.store, err: syscall.ENOSPC}
+	for _, expectedNames := range [][]string{{first.Name}, {marked.Name, second.Name}} {
+		deletedNames, err := c.pruneLater(full, 2*time.Hour)
+		require.NoError(t, err)
+		require.Equal(t, expectedNames, deletedNames)
+		c.requireBackup(direct)
+	}
+	markers, err := c.store.List(t.Context(), export.DeletionPrefix)
+	require.NoError(t, err)
+	require.Empty(t, markers)
+}
+
+// markerlessBackupStore lists no markers of deletions, as an earlier release reads none.
+type markerlessBackupStore struct{ *blobstore.Store }
+
+func (s markerlessBackupStore) List(ctx context.Context, prefix string) ([]string, error) {
+	if strings.HasPrefix(prefix, export.DeletionPrefix) {
+		return nil, nil
+	}
+	return s.Store.List(ctx, prefix)
+}
+
 func TestDeletionKeepsABackupThatARestoreUsesMeanwhile(t *testing.T) {
 	c := startChainTest(t)
 	direct := backup.CreateOptions{Store: c.store}
@@ -241,7 +314,7 @@ func TestConcurrentDeletionsKeepABackup(t *testing.T) {
 			if !isPruneInterrupted {
 				kept, runInterrupted, runOther = later, runOther, runInterrupted
 			}
-			err := runInterrupted(&interleavedBackupStore{Store: c.store, beforeDelete: func() { require.NoError(t, runOther(c.store)) }})
+			err := runInterrupted(&interleavedBackupStore{Store: c.store, beforeDelete: func() { require.NoError(t, runOther(markerlessBackupStore{c.store})) }})
 			require.Equal(t, []string{kept.Name}, c.listUsable())
 			require.ErrorContains(t, err, "its replacement can no longer be read")
 			require.NoError(t, c.loadBackup(kept))

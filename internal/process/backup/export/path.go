@@ -35,6 +35,8 @@ const (
 	PartPrefix     = rootPrefix + "parts/"
 	// RestorePrefix is followed by the time of a restore, "-" and the name of its backup.
 	RestorePrefix = rootPrefix + "restores/"
+	// DeletionPrefix is followed by the name of a backup whose deletion has begun, "-" and a nonce.
+	DeletionPrefix = rootPrefix + "deletions/"
 	// RetiredKeyPrefix replaces blobstore.RetiredKeyPrefix beside an archive with another key file.
 	RetiredKeyPrefix = rootPrefix + "retired-keys/"
 )
