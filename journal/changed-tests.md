@@ -1193,7 +1193,7 @@ No second model has read this yet.
 
 ## Strong reads of different partitions
 
-No second model has read this yet.
+A second model has read this, and found it as strict. It restored the check of each run's rejection in `TestOutcomeReportsWhetherTheHandlerHasReadTheTime`, which a later change had dropped.
 
 | Change | Reason |
 |---|---|
@@ -1207,3 +1207,13 @@ Both failed on `4b6160ad` for behavior that the manual states. No second model h
 |---|---|
 | A partition may answer `too_old` to the event `accepted` of a transfer that the operator has declined. Its escalation must not get that answer, and after a resend the operator must get a review for `event_after_resolution`. | In seed 14007017 the operator resent a transfer, the bank accepted and declined it, and the operator declined it 0.2 s before the event of the acceptance arrived. That refusal is how a partition tells the node to [escalate](../docs/modules/later-payments.md#late-returns-and-lost-payments), and the gateway never sees it. The check allowed it only after `resolve applied`, and required no review. The module's last status equalled the bank's. The seed fails again if `RecordStatedOutcome` ignores the resend. |
 | `rebootSurvivor` also waits until the rebooted machine's replicas have caught up. `requireSameEpochs` is unchanged. | In seed 14007062 a machine rebooted while the control group had three running voters of four, which causes a [cold start](../docs/operating/regions.md#a-further-failure). Only claims were awaited, and they need no control group. Its epoch began 47 ms before the region returned, but after the epochs were read, so the return was blamed. The wait also requires that this cold start ends without the region. |
+
+## The pauses for a slower follower are undone
+
+The tests were never released. No second model has read this yet.
+
+| Change | Reason |
+|---|---|
+| `TestSlowerFollowerCatchesUpInOverload` is the expected failure, and `TestMuchSlowerFollowerCatchesUpInOverload` is deleted | [The bug](bugs/slow_follower_never_catches_up.md) is open for every slower follower. The workload is the same. |
+| `TestFollowerThatTheQuorumDoesNotNeedCostsNoThroughput` replaces `TestFollowerCostsAtMostHalfOfTheThroughputAndAStuckOneNothing` | It permits no cost, instead of half. |
+| `TestFollowerReportsItsDigestsDuringABacklog` is deleted | Only the pauses needed those reports. |

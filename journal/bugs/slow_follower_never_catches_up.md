@@ -1,11 +1,11 @@
-# A slower replica stayed unready for as long as an overload lasted
+# A slower replica stayed unready for as long as an overload lasted (open)
 
 **Found by** a model tester's recorded run. Three nodes ran slow handlers beyond their capacity, and one had `GOMAXPROCS=1`. After a power loss, it was not ready within 90 s. No answer was wrong.
 
 **Cause.** `/readyz` was right: in two repeats, the node was unready for about 47 s, and in the one that was sampled it trailed by up to 48 entries. A leader admits what a majority executes, with its workers,
 so nothing bounded the backlog of a slower replica. The next failure would have stopped the partition for that backlog.
 
-**Fix.** While entries spend their budget and a follower that makes progress trails by over 1 s, the leader proposes one entry at a time, and pauses after each for as long as it took, until that follower has caught up.
+**The attempt,** which `f9e8cf78` has. While entries spent their budget and a follower that made progress trailed by over 1 s, the leader proposed one entry at a time, and paused after each for as long as it took, until that follower had caught up.
 
 Each row is one run of the failed seed, on four cores of a busy machine. The first also shared them with builds.
 
@@ -18,9 +18,19 @@ Each row is one run of the failed seed, on four cores of a busy machine. The fir
 
 Readiness was not relaxed, because a rolling restart relies on it.
 
-**Cost.** An overloaded partition loses up to half of its throughput while a follower catches up, and its requests and transactions wait up to 250 ms longer for an entry. A follower that has executed nothing for 2 s costs nothing.
+It did not help a follower at half of the leader's speed. With the next seed, which also emptied that node's disk, the backlog fell from 264 entries to 15, but the node was ready only after about 92 s.
 
-**Open part,** `much_slower_follower_stays_behind`. A follower at half of the leader's speed gains nothing, and one just above gains slowly. With the next seed, which also emptied that node's disk,
-its backlog fell from 264 entries to 15, but it was ready only after about 92 s, so that run fails. Longer pauses would let one faulty machine take nearly all of a partition's capacity.
+**Why it was undone.** A model tester showed that it acted far below capacity. One spent entry a second counted as overload, and an entry has at most 128 requests, so a pause after each left 128 requests in two round trips.
+Three processes, 100 ms apart, got 900 small commands a second on one partition, and eight of about 5 ms every 0.8 s. One follower ran for 8 ms in every 200.
 
-**Tests.** In `internal/protocol/partition`, `TestSlowerFollowerCatchesUpInOverload` and `TestFollowerReportsItsDigestsDuringABacklog` fail without the fix, and `TestMuchSlowerFollowerCatchesUpInOverload` is the expected failure.
+| Build | Refused, in two runs of 15 s |
+|---|---|
+| Before the attempt | 0.8%, 0.4% |
+| With it | 25.5%, 11.0% |
+| After undoing it, in one run | 1.3% |
+
+So one faulty machine, which the quorum did not need, made a healthy partition refuse its normal load. A stricter test of overload was not built. The pauses themselves fill the entries, so full ones do not show that the load exceeds the capacity,
+and any pause in a real overload misses the target of 90% goodput.
+
+**Tests.** In `internal/protocol/partition`, `TestSlowerFollowerCatchesUpInOverload` is the expected failure `slower_follower_stays_behind`.
+`TestFollowerThatTheQuorumDoesNotNeedCostsNoThroughput` fails with the attempt, with 109 receipts instead of 201.

@@ -105,7 +105,6 @@ func (p *Partition) checkRead(readErr error) bool {
 
 // Apply implements group.Application.
 func (p *Partition) Apply(entry group.Entry) error {
-	p.digests.ReportDigestsIfOverdue()
 	if entry.Epoch != nil && p.machine != nil {
 		p.discardOutputs("a cold start has ended the epoch of the request")
 	}

@@ -134,11 +134,8 @@ func connectOutputs(p *Partition) {
 	p.outcomes = outcome.Table{
 		Replica: p.view, Enqueue: p.enqueue, DispatchRequest: p.dispatchRequest, AnswerWhenCompiled: p.preloader.AnswerWhenCompiled,
 		ReleaseAnswer: p.readChecker.ReleaseAnswer, RequestCommit: p.outputs.RequestCommit, GetUnavailableReason: p.readiness.GetUnavailableReason,
-		RecordConfirmation: func(index uint64, latency time.Duration) {
-			p.leader.recordConfirmation(index, latency)
-			p.leader.pauseForFollowers(index, latency)
-		},
-		GetLoggedQueries: func() *query.Tracker { return &p.leader.loggedQueries },
+		RecordConfirmation: func(index uint64, latency time.Duration) { p.leader.recordConfirmation(index, latency) },
+		GetLoggedQueries:   func() *query.Tracker { return &p.leader.loggedQueries },
 		HoldUntilStable: func(r *request.Request, response *wire.Response, index uint64) bool {
 			var driver *effects.Driver
 			if p.leader != nil {

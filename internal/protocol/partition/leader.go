@@ -83,7 +83,6 @@ type leader struct {
 	triggerPropose func()
 	selection      followerSelection
 	releaseHistory releaseHistory
-	followerPacing followerPacing
 	loggedQueries  query.Tracker
 
 	channels  *channel.Table
@@ -217,11 +216,11 @@ func (l *leader) getDedupRetentionNanos() int64 {
 	return int64(retention)
 }
 
-// proposeEntry proposes whatever waits, if the clock and the pacing permit it.
+// proposeEntry proposes whatever waits, if the clock permits it.
 func (l *leader) proposeEntry() bool {
 	l.refuseQueuedIfUnavailable() // An entry for housekeeping or for due sends takes queued requests too.
 	unixNanos, trusted := l.config.ReadTrustedClock()
-	if !trusted || l.timeFloor.IsCollecting() || l.followerPacing.isPaused {
+	if !trusted || l.timeFloor.IsCollecting() {
 		return false
 	}
 	now, seed := l.loop.GetElapsed(), query.GenerateSeed(l.loop.GetRandom())

@@ -12,12 +12,10 @@ import (
 )
 
 // hasWindow allows one entry in flight while entries spend their budget: a request waits for all those before its own.
-// So it does while they are paced for a follower.
 func (l *leader) hasWindow(itemCount int) bool {
 	inFlightCount := l.outcomes.CountProposals()
 	queuedCount := l.requests.Flow.CountQueuedEntries(inFlightCount, l.view.GetQuorumRoundTrip())
-	isSerial := l.machine.IsEntryBudgetSpent() || l.followerPacing.isActive
-	return flow.HasWindow(queuedCount, itemCount) && (inFlightCount == 0 || !isSerial)
+	return flow.HasWindow(queuedCount, itemCount) && (inFlightCount == 0 || !l.machine.IsEntryBudgetSpent())
 }
 
 // getItemWeight counts each result of a batch as an item, and each message of one while entries have no budget.

@@ -5,8 +5,6 @@ package release
 // follower that executed at commit, a lost message, a former leader, and a divergence.
 
 import (
-	"time"
-
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -17,9 +15,6 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 	"github.com/nivara-health/quorate/internal/protocol/tick"
 )
-
-// maxReportDelay bounds the time between the reports of a replica with a backlog, apart from one entry.
-const maxReportDelay = 250 * time.Millisecond
 
 var (
 	stepPollDigests = probe.NewStep("partition.poll_digests")
@@ -47,13 +42,10 @@ type DigestExchange struct {
 	IsReportAwaited bool
 	// TriggerReport calls ReportDigests in a later task.
 	TriggerReport func()
-	// backlogStartTime is the monotonic time of the first ReportDigestsIfOverdue since ReportDigests, or 0.
-	backlogStartTime time.Duration
 }
 
 // ReportDigests sends the leader the digests that it has not been sent.
 func (e *DigestExchange) ReportDigests() {
-	e.backlogStartTime = 0
 	leaderNode, index := e.Status.Leader, e.Committed.Position.Index
 	if e.GetMachine() != nil && leaderNode != 0 && leaderNode != e.NodeID && e.ReportedIndex < index {
 		message := network.Message{Kind: network.KindPartition, Group: e.ID, Payload: wire.Marshal(e.buildReport(e.ReportedIndex+1, false))}
@@ -61,17 +53,6 @@ func (e *DigestExchange) ReportDigests() {
 			e.Ticker.Flush(leaderNode)
 		}
 		e.ReportedIndex, e.IsReportAwaited = index, false
-	}
-}
-
-// ReportDigestsIfOverdue precedes each entry that is executed at its commit. The task of TriggerReport
-// follows the whole backlog, during which the leader would take this replica for stuck.
-func (e *DigestExchange) ReportDigestsIfOverdue() {
-	if now := e.Loop.GetElapsed(); e.backlogStartTime == 0 {
-		e.backlogStartTime = now
-	} else if now-e.backlogStartTime >= maxReportDelay {
-		e.ReportDigests()
-		e.backlogStartTime = now
 	}
 }
 
