@@ -7,10 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
 type goroutineWorkers int
@@ -63,4 +67,51 @@ func TestParallelExecutionEqualsSerialOrder(t *testing.T) {
 	for _, name := range []string{"core.use_speculation", "core.discard_speculation"} {
 		require.Greater(t, probe.GetCounts()[name], countsBefore[name], name)
 	}
+}
+
+// accessReportingLoader adds each run's ReferenceAccess to its result. In a real module, it changes the fuel.
+type accessReportingLoader struct {
+	coretest.Loader
+	execution.Program
+}
+
+func (l accessReportingLoader) Load(hash execution.CodeHash, read func() (*wire.Artifact, error)) (execution.Program, error) {
+	var err error
+	l.Program, err = l.Loader.Load(hash, read)
+	return l, err
+}
+
+func (l accessReportingLoader) Invoke(invocation *execution.Invocation, host execution.Host) (execution.Outcome, error) {
+	outcome, err := l.Program.Invoke(invocation, host)
+	outcome.Result = append(outcome.Result, byte(invocation.ReferenceAccess))
+	return outcome, err
+}
+
+func TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation(t *testing.T) {
+	c := newTestCluster(t, 0, 1)
+	c.placement.NamedGroups[schema.ReferenceEntityID] = 0
+	c.deployChanged("inner", 2, func(manifest *wire.Manifest) {
+		manifest.Module = "inner"
+		coretest.AddImports(manifest)
+	})
+	c.deployChanged("v2", 3, func(manifest *wire.Manifest) {
+		coretest.AddImports(manifest, "inner")
+		coretest.AddReferenceTables(manifest)
+		arguments := []*wire.CallArgument{{FieldPath: "id0", Template: "b/1"}}
+		manifest.Handlers[1].Calls = []*wire.CallDeclaration{{ImportName: "inner/run1", EntityCount: 1, Arguments: arguments}}
+	})
+	results := c.applyItems(0, makeCommandItem(c.newPublishCommand("put:@fees:k:1")),
+		makeCommandItem(c.newCommand("get:@fees:k", "a/1")), makeCommandItem(c.newCommand("get:@fees:k", "a/2")))
+	require.NotZero(t, results[0].PendingAttempt)
+
+	replayLog := func(workers runner.Workers) []byte {
+		replica := c.openMachine(0, kvtest.NewStore(), 0)
+		replica.runner.Workers, replica.runner.Loader = workers, accessReportingLoader{}
+		for _, entry := range c.partitions[0].log {
+			_, err := replica.Apply(entry)
+			require.NoError(t, err)
+		}
+		return replica.GetTree().GetRoot()
+	}
+	require.Equal(t, replayLog(nil), replayLog(goroutineWorkers(2)))
 }

@@ -97,11 +97,12 @@ func (r *Runner) planChains(commands []Call, firstIndex int) (chains []*speculat
 	speculations, tailsByEntity := make([]speculation, len(commands)), make(map[string]**speculation, 2*len(commands))
 	for index := range commands {
 		resolved, planned := &commands[index], &speculations[index]
+		// A writer runs here even if it declares a remote entity. A refused call may have no handler.
+		if resolved.Handler != nil && resolved.IsReferenceWriter(r.metadata) {
+			break // It can change the state of the reference tables, which validation does not cover.
+		}
 		if !resolved.IsAllLocal {
 			continue
-		}
-		if resolved.IsReferenceWriter(r.metadata) {
-			break // It can change the state of the reference tables, which validation does not cover.
 		}
 		resolved.speculation, planned.call = planned, resolved
 		planned.seed = r.ComputeRunSeed(resolved, state.GetFirstSeedNumber(firstIndex+index))
