@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/index"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/sdk/limits"
 )
 
@@ -74,6 +76,12 @@ func TestIndexOfProtocolFourGetsACursorKeyAndKeepsItsOversizedRows(t *testing.T)
 	require.Len(t, key, 32)
 	require.Equal(t, key, c.partitions[0].indexes.GetCursorKey())
 	require.False(t, c.canScanActions("m", "n"))
+	knownbug.ExpectFailure(t, "old_oversized_key_fails_all_scans", func() error {
+		if !c.canScanActions("a", "b") {
+			return errors.New(`the scan from "a" to "b" is refused, although the oversized key begins with "m"`)
+		}
+		return nil
+	})
 	c.run("delete:a/1:earlier", "a/1")
 	require.True(t, c.canScanActions("", ""))
 	c.requireReplayMatches()

@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // meteredLoader adds up the fuel of every run.
@@ -187,4 +188,16 @@ func TestAbortedRunsRefuseOnlyTheirTenantUnlessManyHaveThem(t *testing.T) {
 	c.advanceTime(time.Second)
 	require.Equal(t, "-", c.runAsTenant("a/other", "get:a/other:a"))
 	c.requireReplayMatches()
+}
+
+func TestLoopOfOneTenantRefusesNoLongRunOfAnother(t *testing.T) {
+	c := newTenantJobCluster(t)
+	require.Empty(t, c.runAsTenant("a/other", "burn"))
+	require.Equal(t, "fuel_exhausted", c.runAsTenant("a/looping", "loop"))
+	knownbug.ExpectFailure(t, "tenant_throttles_long_runs_of_others", func() error {
+		if result := c.runAsTenant("a/other", "burn"); result == wire.Code_CODE_OVERLOADED.String() {
+			return fmt.Errorf("the other tenant's long run got %s, expected a receipt", result)
+		}
+		return nil
+	})
 }

@@ -25,7 +25,7 @@ names the rows that a batch prefetches. The build's check remains for clusters u
 **Its cost.** One Wasm run for each result on each replica; batches, shared leaves and the prefetch remain. `BenchmarkApply/partitions=8` took 19.1, 23.1, 26.8 µs a claim before, and 29.7, 28.8, 32.4 after, alternating on a busy machine.
 On an idle 32-core EPYC, five nodes on 10 cores took 25,000 claims a second for 10 s with bulk payouts, alternating. A claim cost 307, 262 and 275 µs of CPU at `81e2eb93`, and 329, 290 and 307 at `e1c819b7`,
 which also has other fixes. The p99 was 42, 27 and 27 ms, and then 38, 29 and 33.
-In the benchmark, reads, writes and allocations are equal. The runs also use the module's share of 32 million fuel in an entry, as they did below protocol 4; a drain at full size was not repeated. The simulator runs no entry of protocol 4, so only the tests in `internal/core` and `TestMixedBuilds` still reach the update.
+In the benchmark, reads, writes and allocations are equal. The runs also use the module's share of 32 million fuel in an entry, as they did below protocol 4; a drain at full size was not repeated. The simulator runs no entry of protocol 4, so only the tests in `internal/core` and `TestMixedBuildsApplyEntriesOfProtocol4Alike` still reach the update.
 
 On real processes, a callback that deducts 25 cents from one computed amount booked 1,022,117 before the fix, and its own 1,022,092 after it.
 

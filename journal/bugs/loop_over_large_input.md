@@ -21,3 +21,5 @@ An instance reserves a 64th more address space. A valid run with over 4 million 
 **What the model misses.** Up to 8,192 real misses in each slice, and those within one range. A module that was built without an instruction limit has none on misses either.
 
 **Tests.** `TestInstructionLimitEndsALoopOverALargeInput`, which was the expected failure, `TestCacheMissLimitAppliesFromProtocol5`, `TestCacheMissCountDoesNotDependOnEarlierRuns` and `TestCacheMissLimitIncludesCallees` in `internal/process/sandbox`.
+
+**Open part,** `old_module_loop_blocks_partition`. `TestInstructionLimitNeedsBothItsSectionAndItsProtocol` has the expected failure for a module without an instruction limit.

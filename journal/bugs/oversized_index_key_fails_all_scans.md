@@ -11,3 +11,5 @@
 **Cost.** A few point reads for each scan while such a row exists. A row from before the upgrade has no prefix, and fails every scan as it did, until it is written again.
 
 **Test.** `TestOversizedRowFailsOnlyTheRangesThatMayContainIt` in `internal/core`.
+
+**Open part,** `old_oversized_key_fails_all_scans`. `TestIndexOfProtocolFourGetsACursorKeyAndKeepsItsOversizedRows` has the expected failure for a row from before the upgrade.

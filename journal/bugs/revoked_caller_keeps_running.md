@@ -10,3 +10,5 @@
 It reads the whole list of jobs, but only if some module version has one. Timers, and a start that is still in flight, are not stopped.
 
 **Test.** `TestRevocationPausesOnlyTheJobsOfItsToken` in `e2e`.
+
+**Open part,** `revoked_token_keeps_timers`. A timer runs exactly once, and a caller names no token, so ending a chain of timers needs a replicated list of revoked callers and a state for held timers. `TestRevocationEndsARecurringTimerOfItsToken` in `e2e` is the expected failure.

@@ -10,3 +10,5 @@
 The version's debt, which limits long runs, is still shared.
 
 **Test.** `TestAbortedRunsRefuseOnlyTheirTenantUnlessManyHaveThem` in `internal/core`.
+
+**Open part,** `tenant_throttles_long_runs_of_others`. `TestLoopOfOneTenantRefusesNoLongRunOfAnother` is the expected failure of that shared debt.

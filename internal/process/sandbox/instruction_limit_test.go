@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/sandbox"
 	"github.com/nivara-health/quorate/internal/testmodules/echo"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 var buildCacheMiss = buildOnce("testdata/cachemiss", sandbox.Limits{})
@@ -46,6 +47,12 @@ func TestInstructionLimitNeedsBothItsSectionAndItsProtocol(t *testing.T) {
 	expected := runCacheMissLoop(t, withoutSection, true)
 	require.Equal(t, "module exceeded its fuel limit", expected.Rejection.Message)
 	require.Equal(t, expected, runCacheMissLoop(t, loadModule(t, sharedLoader, buildCacheMiss), false))
+	knownbug.ExpectFailure(t, "old_module_loop_blocks_partition", func() error {
+		if !strings.Contains(expected.Rejection.Message, "//quorate:instruction-limit") {
+			return fmt.Errorf("the loop ran until its fuel limit, and used %d units", expected.ConsumedFuel)
+		}
+		return nil
+	})
 }
 
 func TestLargestFeeScheduleFitsTheDefaultInstructionLimit(t *testing.T) {
