@@ -1144,7 +1144,7 @@ so a combined seed does not show that a key from before a fault expires. The oth
 A second model read these, and the expected failures that became `TestReturnsInBothReadingsExcuseNoOmittedPayment`, `TestOverdueLookupFailsAloneOnlyIfAnotherPaymentIsFound` and `TestStoredListingIsDeletedInSteps`.
 All are as strict, but no test was left of a hold that no slice can end and whose returns then cease. `TestHoldOfAWidenedListingEndsOnceItsReturnsCease` restores that.
 
-It then changed three tests for the [second call of the first page](bugs/return_inside_first_page_hides_lost_payment.md). No further model has read these.
+It then changed three tests for the [second call of the first page](bugs/return_inside_first_page_hides_lost_payment.md). Another model has read their diff, and found them **as strict**: only the count of calls changes.
 
 | Change | Reason |
 |---|---|
