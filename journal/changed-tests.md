@@ -1201,7 +1201,8 @@ A second model has read this, and found it as strict. It restored the check of e
 
 ## Two checks of the simulator
 
-Both failed on `4b6160ad` for behavior that the manual states. No second model has read them yet.
+Both failed on `4b6160ad` for behavior that the manual states. A second model has read the diff, without running the seeds. The second only adds a wait that must end.
+The first excuses one more answer, only for its stated case, and requires the review only after a resend.
 
 | Change | Reason |
 |---|---|
@@ -1210,7 +1211,7 @@ Both failed on `4b6160ad` for behavior that the manual states. No second model h
 
 ## The pauses for a slower follower are undone
 
-The tests were never released. No second model has read this yet.
+The tests were never released. A second model has read the diff, and restored the case of a stuck follower, which the second change had dropped.
 
 | Change | Reason |
 |---|---|

@@ -46,6 +46,8 @@ func TestFollowerThatTheQuorumDoesNotNeedCostsNoThroughput(t *testing.T) {
 	besideFast, _ := overloadBesideSlowFollower(t, 25*time.Millisecond)
 	besideSlow, _ := overloadBesideSlowFollower(t, 300*time.Millisecond)
 	require.Equal(t, besideFast, besideSlow)
+	besideStuck, _ := overloadBesideSlowFollower(t, time.Hour)
+	require.Equal(t, besideFast, besideStuck)
 }
 
 func TestSlowerFollowerCatchesUpInOverload(t *testing.T) {
