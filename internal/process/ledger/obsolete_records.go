@@ -9,13 +9,13 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
-// obsoleteRecordPattern matches the records that earlier releases kept beside the ledger. One that
-// is unreadable must stop neither a rekey nor a repair. That includes those of requiring_versions.go, which only repeat segments.
-var obsoleteRecordPattern = regexp.MustCompile(`^ledger/(scopes|resolutions|pauses|versions)/`)
+// obsoleteRecordPattern matches the records that earlier releases kept beside the ledger. Nothing reads them.
+var obsoleteRecordPattern = regexp.MustCompile(`^ledger/(scopes|resolutions|pauses)/`)
 
 // IsUnreadableObsoleteRecord reports whether name is such a record that no current or retired key decrypts.
+// It includes those of requiring_versions.go, which only repeat segments, and which the third release wrote too.
 func (a *Archive) IsUnreadableObsoleteRecord(ctx context.Context, name string) bool {
-	if !obsoleteRecordPattern.MatchString(name) || strings.HasSuffix(name, "/") {
+	if !obsoleteRecordPattern.MatchString(name) && !strings.HasPrefix(name, requiringVersionPrefix) || strings.HasSuffix(name, "/") {
 		return false
 	}
 	_, err := a.store.Read(ctx, name)

@@ -139,9 +139,11 @@ func getLineageVersion(encoded []byte) uint64 {
 	return record.LastIndex
 }
 
-// copyPartition also takes a directory of obsolete records.
+// copyPartition also takes a directory of obsolete records, or of those of requiring_versions.go.
 func (r *repair) copyPartition(ctx context.Context, prefix string) (map[string]epochProgress, error) {
-	entries, err := r.CopyDirectory(ctx, quorumstore.Directory{Prefix: prefix, IsOwned: IsArchiveName, HasUnreadContent: obsoleteRecordPattern.MatchString(prefix)})
+	entries, err := r.CopyDirectory(ctx, quorumstore.Directory{
+		Prefix: prefix, IsOwned: IsArchiveName, HasUnreadContent: obsoleteRecordPattern.MatchString(prefix), IsOptional: prefix == requiringVersionPrefix,
+	})
 	progress := map[string]epochProgress{}
 	for index := 0; index < len(entries) && err == nil; index++ {
 		directory := quorumstore.Directory{Prefix: entries[index].Name, IsOwned: IsArchiveName}
