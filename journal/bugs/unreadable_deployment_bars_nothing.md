@@ -19,7 +19,7 @@ Failed reads continue during the hold, with a delay that doubles from 1 s to 512
 **Cost.** One more write for each partition and such deployment, and one more listing beside the search's other reads. The name and the content are those of the third release, so the fourth release's `archive rekey` and repair take them.
 
 **Still open.** The fourth release wrote no record, so its deployments are found only in a partition's own segments.
-A record has one partition's time of the activation. Another ignores it if its own kept history ends over 1 s later, and then also depends on its own segments.
+[A partition that has logged for longer](late_partition_ignores_record.md) ignored a record at first.
 
 **Tests.** `TestLostDeploymentBarsWithoutThePartitionsOwnSegment` and `TestBarReturnsOnceItsSegmentIsReadable` fail without their fixes. `TestDeploymentThatTheFourthReleaseHasArchivedBarsWithoutItsSegment` is the expected failure.
 On real processes, both partitions refused the version with the damaged segments, and without them in three locations, also after another cold start. Without the record, the bar came 2.3 s after the repair of the segments.

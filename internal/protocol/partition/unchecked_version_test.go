@@ -36,6 +36,11 @@ func createChangedDeployment(t *testing.T, change func(*wire.Manifest)) (stage, 
 		&wire.Request{Operation: &wire.Request_ActivateModule{ActivateModule: &wire.ActivateModule{CodeHash: codeHash[:], ControlEpoch: 2}}}
 }
 
+func requireNotesTable(manifest *wire.Manifest) {
+	tables := &manifest.EntityTypes[0].Tables
+	*tables, manifest.Required = append(*tables, &wire.Table{Name: "notes"}), []string{"table account/notes"}
+}
+
 // loseRequiringDeployment returns the requests of the lost deployment, and a command that the history has kept.
 func loseRequiringDeployment(t *testing.T) (c matchedCluster, deployment []*wire.Request, kept *wire.Request) {
 	c = newMatchedCluster(t)
@@ -43,10 +48,7 @@ func loseRequiringDeployment(t *testing.T) (c matchedCluster, deployment []*wire
 	c.requireResult("1", c.call(kept.CloneVT()))
 	c.waitUntilStable()
 	keptEntryCount := len(c.group.log)
-	stage, activation := createChangedDeployment(t, func(manifest *wire.Manifest) {
-		tables := &manifest.EntityTypes[0].Tables
-		*tables, manifest.Required = append(*tables, &wire.Table{Name: "notes"}), []string{"table account/notes"}
-	})
+	stage, activation := createChangedDeployment(t, requireNotesTable)
 	require.Zero(t, c.call(stage.CloneVT()).Code)
 	require.Zero(t, c.call(activation.CloneVT()).Code)
 	c.waitUntilStable()
@@ -245,4 +247,28 @@ func TestPartialReadsKeepTheUnionOfTheirBars(t *testing.T) {
 		c.RunFor(20 * time.Second)
 		require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
 	}
+}
+
+// The record is that of another partition, which has lost the activation. This one has only staged the version, and has logged for longer.
+func TestRecordBeforeTheEndOfTheKeptHistoryBarsUntilItsLossIsAcknowledged(t *testing.T) {
+	c := newMatchedCluster(t)
+	stage, activation := createChangedDeployment(t, requireNotesTable)
+	require.Zero(t, c.call(stage).Code)
+	c.waitUntilStable()
+	c.RunFor(5 * time.Second)
+	record := &wire.ModuleVersion{CodeHash: activation.GetActivateModule().CodeHash, DeployedUnixNanos: c.GetUnixNanos()}
+	require.NoError(t, c.store.Write(t.Context(), fmt.Sprintf("ledger/versions/%016x-%x", record.DeployedUnixNanos+int64(time.Minute), record.CodeHash), wire.Marshal(record)))
+	c.RunFor(5 * time.Second)
+	require.NotNil(t, c.call(c.newCommand("add:a/2:a", "a/2")).Receipt)
+	c.waitUntilStable()
+	c.loseArchivedCommand()
+	c.group.acceptDataLosses()
+	c.group.beginEpoch(2)
+	c.RunFor(30 * time.Second)
+	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
+	c.releaseManualHold()
+	c.group.beginEpoch(3)
+	c.RunFor(3 * time.Second)
+	require.True(t, c.group.getLeader().IsHoldingPayments())
+	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
 }

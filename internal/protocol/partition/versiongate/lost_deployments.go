@@ -6,6 +6,7 @@ package versiongate
 // The bar ends with a version that has the names, or with the payment hold, whose release needs an operator's decision.
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -91,15 +92,35 @@ func (g *Gate) GetUncheckedReason() string {
 	return ""
 }
 
+// findSearchStart returns the earliest time of a deployment that counts if the kept history ends at endUnixNanos.
+// A staged version that bars the active one was never activated here, but another partition may have done so before that end.
+// The search then covers the whole epoch. An earlier epoch's deployments are those of an earlier loss, which has had its own hold.
+func (g *Gate) findSearchStart(endUnixNanos int64) int64 {
+	startUnixNanos, table := endUnixNanos-int64(lossStartMargin), g.GetMachine().GetModules()
+	isBarring := func(staged *wire.ModuleVersion) bool {
+		active := table.GetActiveVersion(staged.Manifest.Module)
+		return active != nil && len(staged.Manifest.Required) > 0 && schema.CheckFallback([]*wire.ModuleVersion{staged}, active.Manifest) != nil
+	}
+	if slices.ContainsFunc(table.ListStagedVersions(), isBarring) {
+		for _, epoch := range slices.Backward(g.GetMachine().GetLineage().ListEpochs()) {
+			if epoch.UnixNanos <= endUnixNanos {
+				return min(epoch.UnixNanos, startUnixNanos)
+			}
+		}
+	}
+	return startUnixNanos
+}
+
 func (g *Gate) readLostDeployments(lost *lostDeployments) {
 	end, err := ledger.ReadEnd(g.ID, g.GetMachine())
-	if !g.CheckRead(err) {
+	startUnixNanos := g.findSearchStart(lost.sinceUnixNanos)
+	if !g.CheckRead(cmp.Or(err, g.GetMachine().Err())) {
 		return
 	}
 	lost.isReading = true
 	isEarly := !g.ColdStart.MayArchiveEpoch()
 	g.Archive.RunTask(readTimeout, func(ctx context.Context) {
-		deployments, err := g.Archive.Client.ListLostDeployments(ctx, end, lost.sinceUnixNanos-int64(lossStartMargin))
+		deployments, err := g.Archive.Client.ListLostDeployments(ctx, end, startUnixNanos)
 		g.Loop.Post(func() {
 			// The comparison reports and awaits a faulty archive. A failure beside it must not count toward maxUnreadableCount.
 			if err != nil && isEarly {
