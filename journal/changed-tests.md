@@ -1191,6 +1191,12 @@ No second model has read this yet.
 | The expected failure `unreadable_deployment_bars_nothing` left `TestBarReturnsOnceItsSegmentIsReadable` | That test's client fails the whole search, so no record could help. Two tests now damage the real segments: one with the record, and the expected failure without it. |
 | `archiver_memory_test.go` compares `GetWriteDuration` with `StallTimeout` | That was the body of `IsStalled`. |
 
+A model that did not write these three has read them, and found each as strict as before. It then made this change, which no second model has read:
+
+| Change | Reason |
+|---|---|
+| `TestReadsOfAColdStartShareTheirRoundTrips` allows 10 round trips in the comparison and 9 in the search, instead of 7 | Those 7 were [too few to be right](bugs/endpoint_change_lifts_halt.md). The new limits are the exact counts, and the reads between the two checks are as concurrent as before. |
+
 ## Strong reads of different partitions
 
 A second model has read this, and found it as strict. It restored the check of each run's rejection in `TestOutcomeReportsWhetherTheHandlerHasReadTheTime`, which a later change had dropped.

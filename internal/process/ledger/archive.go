@@ -39,7 +39,7 @@ var ErrEmpty = errors.New("the archive has no ledger")
 // Archive is safe for concurrent use.
 type Archive struct {
 	store *quorumstore.Store
-	// lastSegments maps a partition to the segmentLocation that this process wrote last. It only saves a listing.
+	// lastSegments maps a partition to the segmentLocation that this process wrote or checked last. It only saves a listing.
 	lastSegments *sync.Map
 	limits       *readLimits
 }

@@ -45,8 +45,7 @@ func (a *Archive) FindAcceptedLoss(ctx context.Context, partition group.ID, epoc
 // in ascending order of epoch. It fails for a location that lacks end, unless that proves a loss all the same.
 func (a *Archive) ListTails(ctx context.Context, end End, cluster *config.Cluster) (tails []Tail, _ error) {
 	err := a.usePinned(ctx, func(pinned *Archive) error {
-		var endErr error
-		err := pinned.runDistinctReads(ctx,
+		endErr, err := pinned.runReadsAtEnd(ctx, end,
 			func() error {
 				_, err := pinned.refuseForeign(ctx, cluster, end.Index == 0)
 				return err
@@ -54,10 +53,6 @@ func (a *Archive) ListTails(ctx context.Context, end End, cluster *config.Cluste
 			func() (err error) {
 				tails, err = pinned.findTails(ctx, end, cluster)
 				return err
-			},
-			func() error {
-				endErr = pinned.CheckEnd(ctx, end)
-				return nil
 			})
 		if err != nil || slices.ContainsFunc(tails, func(tail Tail) bool { return tail.Entry == nil }) {
 			return err

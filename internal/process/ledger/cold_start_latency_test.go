@@ -35,6 +35,8 @@ func TestReadsOfAColdStartShareTheirRoundTrips(t *testing.T) {
 			require.Empty(t, deployments)
 		})
 		t.Logf("round trips after six epochs: %d in the comparison, %d in the search", comparisonCount, searchCount)
-		require.LessOrEqual(t, max(comparisonCount, searchCount), 7)
+		// The checks of a sole endpoint before and after the reads take 4 + 1 round trips, and 1 + 1 once the end's name is known.
+		require.LessOrEqual(t, comparisonCount, 5+5)
+		require.LessOrEqual(t, searchCount, 7+2)
 	})
 }

@@ -22,15 +22,8 @@ func (a *Archive) ListLostDeployments(ctx context.Context, end End, sinceUnixNan
 }
 
 func (a *Archive) searchLostDeployments(ctx context.Context, end End, sinceUnixNanos int64) ([]LostDecision, error) {
-	var (
-		described, recorded []LostDecision
-		endErr              error
-	)
-	readErr := a.runDistinctReads(ctx,
-		func() error {
-			endErr = a.CheckEnd(ctx, end)
-			return endErr
-		},
+	var described, recorded []LostDecision
+	endErr, readErr := a.runReadsAtEnd(ctx, end,
 		func() (err error) {
 			described, err = a.describeForkedDecisions(ctx, end, sinceUnixNanos)
 			return err

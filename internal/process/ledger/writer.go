@@ -214,5 +214,8 @@ func (a *Archive) checkLastSegment(ctx context.Context, end End) error {
 		err = fmt.Errorf("%w: %s ends with root %x, expected %x",
 			ErrGap, segment.name, segment.header.AuditRoot, end.AuditRoot)
 	}
+	if err == nil && location.packed == nil { // A pack's reader belongs to one session.
+		a.lastSegments.Store(end.Partition, location)
+	}
 	return err
 }
