@@ -22,7 +22,12 @@ On real processes, 40 pages with a return at every 10th call took 169 calls. Wit
 
 **What is left.** A correct gateway whose shortest period still meets a return in every reading, as one that lists whole days, keeps its hold until a statement: `returns_keep_hold_of_widened_listing`.
 Its answers are those of the faulty one, so no reader can end only its hold. A slice also has to fit into one leader's term.
-A gateway that neither lists nor counts a payment was never noticed, and the slices do not search for a second payment of a key that the first reading had.
+A gateway that neither lists nor counts a payment was never noticed. [An omitted second payment of a key](return_excuses_omitted_repeat.md) followed later.
+
+A second model looked for a rule that ends that hold. The pages exclude an omission only if, from some page on, they show as many distinct keys as that page counts. Otherwise one known key may always have been
+returned a little earlier than it was, and a hidden payment fill its place in the count. Trying every page as that start, and not only the first, would end the hold of the expected failure, whose returns are of the payments read last.
+With k random returns in a reading, though, each start succeeds with a probability of about 2^-k, so that rule only gains a factor of about k, and needs the time of each key's last page. It was not built.
+A look-up shows one key for a call, and so is slower than the listing that the returns outrun. Accepting such a listing again would bring back the hidden loss, which is worse than a hold that a statement ends.
 
 **Tests.** `TestReturnsInBothReadingsExcuseNoOmittedPayment`, `TestContinuingReturnsExcuseNoOmittedPayment` and `TestContinuingReturnsLetAManualHoldEndItsComparison` in `internal/protocol/partition` fail without the fix.
 `TestContinuingReturnsLetAnOrdinaryHoldEnd` guards the correct gateway, and `TestKnownBugReturnsKeepTheHoldOfAWidenedListing` is the expected failure.

@@ -1573,7 +1573,9 @@ type ListingSegment struct {
 	// The position after the last page.
 	Position *ListingPosition `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
 	// Set only after the last page, if a listed key has made the partitions read their rows.
-	RowScan       *RowScanProgress `protobuf:"bytes,7,opt,name=row_scan,json=rowScan,proto3" json:"row_scan,omitempty"`
+	RowScan *RowScanProgress `protobuf:"bytes,7,opt,name=row_scan,json=rowScan,proto3" json:"row_scan,omitempty"`
+	// The concatenated FinishedKey of the payments of the slices that have been confirmed since the previous segment.
+	ConfirmedKeys []byte `protobuf:"bytes,8,opt,name=confirmed_keys,json=confirmedKeys,proto3" json:"confirmed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1653,6 +1655,13 @@ func (x *ListingSegment) GetPosition() *ListingPosition {
 func (x *ListingSegment) GetRowScan() *RowScanProgress {
 	if x != nil {
 		return x.RowScan
+	}
+	return nil
+}
+
+func (x *ListingSegment) GetConfirmedKeys() []byte {
+	if x != nil {
+		return x.ConfirmedKeys
 	}
 	return nil
 }
@@ -2679,7 +2688,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x12change_manual_hold\x18( \x01(\v2\x1c.quorate.v1.ManualHoldChangeH\x00R\x10changeManualHold\x12-\n" +
 	"\x11reserve_statement\x18) \x01(\fH\x00R\x10reserveStatement\x12?\n" +
 	"\fsave_listing\x18* \x01(\v2\x1a.quorate.v1.ListingSegmentH\x00R\vsaveListingB\x06\n" +
-	"\x04step\"\xc3\x02\n" +
+	"\x04step\"\xea\x02\n" +
 	"\x0eListingSegment\x12\x1d\n" +
 	"\n" +
 	"listing_id\x18\x01 \x01(\x04R\tlistingId\x12\x14\n" +
@@ -2688,7 +2697,8 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\rfinished_keys\x18\x04 \x01(\fR\ffinishedKeys\x123\n" +
 	"\bpayments\x18\x05 \x03(\v2\x17.quorate.v1.LostPaymentR\bpayments\x127\n" +
 	"\bposition\x18\x06 \x01(\v2\x1b.quorate.v1.ListingPositionR\bposition\x126\n" +
-	"\brow_scan\x18\a \x01(\v2\x1b.quorate.v1.RowScanProgressR\arowScan\"n\n" +
+	"\brow_scan\x18\a \x01(\v2\x1b.quorate.v1.RowScanProgressR\arowScan\x12%\n" +
+	"\x0econfirmed_keys\x18\b \x01(\fR\rconfirmedKeys\"n\n" +
 	"\x0fRowScanProgress\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +

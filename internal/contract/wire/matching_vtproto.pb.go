@@ -459,6 +459,11 @@ func (m *ListingSegment) CloneVT() *ListingSegment {
 		}
 		r.Payments = tmpContainer
 	}
+	if rhs := m.ConfirmedKeys; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ConfirmedKeys = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1990,6 +1995,13 @@ func (m *ListingSegment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ConfirmedKeys) > 0 {
+		i -= len(m.ConfirmedKeys)
+		copy(dAtA[i:], m.ConfirmedKeys)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfirmedKeys)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.RowScan != nil {
 		size, err := m.RowScan.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3415,6 +3427,10 @@ func (m *ListingSegment) SizeVT() (n int) {
 	}
 	if m.RowScan != nil {
 		l = m.RowScan.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ConfirmedKeys)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6742,6 +6758,40 @@ func (m *ListingSegment) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.RowScan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmedKeys = append(m.ConfirmedKeys[:0], dAtA[iNdEx:postIndex]...)
+			if m.ConfirmedKeys == nil {
+				m.ConfirmedKeys = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -11960,6 +12010,37 @@ func (m *ListingSegment) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.RowScan.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmedKeys = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -31,6 +31,9 @@ const (
 	keyListed
 	// keyInEarlierPart is set if a part of the comparison has had the key. Unlike keyListed, it outlasts a discarded listing.
 	keyInEarlierPart
+	// keyRepeated is set if the listing has had the key twice, and keyConfirmed if a complete slice has had it.
+	keyRepeated
+	keyConfirmed
 )
 
 // keyIndex has the keys that were finished in a listing's period, and those that it has listed. A nil one stays empty.
@@ -57,7 +60,7 @@ func (x *keyIndex) clearListedKeys() {
 		return
 	}
 	for key, flags := range x.flagsByKey {
-		x.flagsByKey[key] = flags &^ keyListed
+		x.flagsByKey[key] = flags &^ (keyListed | keyRepeated | keyConfirmed)
 	}
 }
 

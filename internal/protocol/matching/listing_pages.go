@@ -132,10 +132,14 @@ func (r *listingReader) receivePage(call *pageCall) error {
 	}
 	if err != nil {
 		r.calls = pageCalls{}
-		if !r.pager.recordFailure(&call.reply, err, r.Loop.GetElapsed()) && r.position.PageCount > 0 {
-			return r.discardListing(err)
+		switch {
+		case r.pager.recordFailure(&call.reply, err, r.Loop.GetElapsed()) || r.position.PageCount == 0:
+			return nil
+		case r.slice != nil && call.cursor != "":
+			r.pager.failureCount, r.pager.refusalCount = 0, 0
+			return r.shortenSlice()
 		}
-		return nil
+		return r.discardListing(err)
 	}
 	r.pager.recordSuccess()
 	page := call.page

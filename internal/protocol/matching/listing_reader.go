@@ -125,6 +125,9 @@ func (r *listingReader) addPayment(key string, body []byte) (isFinished bool) {
 		stepFindFinishedKey.Record()
 		return true
 	}
+	if flags&keyListed != 0 {
+		r.keys.addFlags(makeShortKey(key), keyRepeated)
+	}
 	// A cursor can expire while a part is compared or recorded. The next reading then needs no work for that part, and gets further.
 	if flags&(keyInEarlierPart|keyListed) == keyInEarlierPart {
 		return false

@@ -4,10 +4,14 @@ package matching
 // or is omitted while a payment that was read has been returned. Payments only leave a period, though. So a listing of any part of it
 // that has a constant payment_count, and that many distinct keys, is complete from then on. The period is therefore listed again in
 // consecutive slices, whose duration adapts until no return falls into their reading. They add no payment, and only confirm the others.
+// A key that two slices have is one payment only if their overlap has it too. Otherwise the first reading may have omitted its repeat.
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -28,6 +32,8 @@ type listingSlice struct {
 	paymentCount         int
 	statedUntilUnixNanos int64
 	keys                 map[wire.FinishedKey]struct{}
+	// sharedKeys is nil until the slice is complete. period is then its overlap with the earlier ones, whose listing has yet to show these keys.
+	sharedKeys map[wire.FinishedKey]struct{}
 	// shortestCount counts the incomplete slices of minSliceDuration that directly precede this one.
 	shortestCount int
 }
@@ -68,7 +74,8 @@ func (r *listingReader) readSlices(done func(error)) {
 		whole := r.comparison.period
 		r.beginSlice(cmp.Or(r.position.SliceNanos, whole.untilUnixNanos-whole.sinceUnixNanos)/2, 0)
 		resume(nil)
-	case r.storage.next != nil && r.canStoreListing() && r.Loop.GetElapsed() >= r.storage.saveTime+savePeriod:
+	case r.storage.next != nil && r.canStoreListing() &&
+		(r.Loop.GetElapsed() >= r.storage.saveTime+savePeriod || len(r.storage.next.ConfirmedKeys) >= segmentBytes):
 		r.saveSegment(resume)
 	default:
 		r.fetchPage(resume)
@@ -88,6 +95,9 @@ func (r *listingReader) beginSlice(durationNanos int64, shortestCount int) {
 // addSlicePage discards the listing if page has a payment that the listing lacks, or if no slice is short enough.
 func (r *listingReader) addSlicePage(page *Statement) error {
 	s := r.slice
+	if s.sharedKeys != nil {
+		return r.addOverlapPage(page)
+	}
 	if s.cursor == "" {
 		s.paymentCount, s.statedUntilUnixNanos = *page.PaymentCount, r.comparison.period.untilUnixNanos
 		if page.Until.Before(time.Unix(0, s.statedUntilUnixNanos)) {
@@ -101,12 +111,64 @@ func (r *listingReader) addSlicePage(page *Statement) error {
 			return r.discardListing(fmt.Errorf("the listing of %s has the key %q, which that of the whole period lacks", s.period, payment.Key))
 		}
 	}
-	switch isConsistent := *page.PaymentCount == s.paymentCount && len(s.keys) == expectedKeyCount && page.checkCount(len(s.keys)) == nil; {
-	case isConsistent && page.NextCursor != "":
-		s.cursor = page.NextCursor
-	case isConsistent:
-		r.position.ConfirmedUntilUnixNanos = s.statedUntilUnixNanos
-		r.beginSlice(2*r.position.SliceNanos, 0)
+	if *page.PaymentCount != s.paymentCount || len(s.keys) != expectedKeyCount || page.checkCount(len(s.keys)) != nil {
+		return r.shortenSlice()
+	}
+	if s.cursor = page.NextCursor; s.cursor != "" {
+		return nil
+	}
+	s.sharedKeys = map[wire.FinishedKey]struct{}{}
+	for key := range s.keys {
+		if r.keys.flagsByKey[key]&(keyConfirmed|keyRepeated) == keyConfirmed {
+			s.sharedKeys[key] = struct{}{}
+		}
+	}
+	if len(s.sharedKeys) == 0 {
+		r.confirmSlice()
+	} else {
+		r.calls, s.period.untilUnixNanos = pageCalls{}, r.position.ConfirmedUntilUnixNanos
+	}
+	return nil
+}
+
+func (r *listingReader) addOverlapPage(page *Statement) error {
+	s := r.slice
+	// A page beyond the overlap could have a second payment. An earlier end removes a small margin, or the next of whole units.
+	end := r.position.ConfirmedUntilUnixNanos
+	if excess := page.Until.Sub(time.Unix(0, end)); excess > 0 {
+		if s.period.untilUnixNanos < end {
+			return r.shortenSlice()
+		}
+		if excess > sliceOverlap {
+			excess = sliceOverlap / 2
+		}
+		r.calls, s.cursor, s.period.untilUnixNanos = pageCalls{}, "", end-int64(excess)
+		return nil
+	}
+	for _, payment := range page.Payments {
+		delete(s.sharedKeys, makeShortKey(payment.Key))
+	}
+	if s.cursor = page.NextCursor; len(s.sharedKeys) == 0 {
+		r.confirmSlice()
+	} else if s.cursor == "" || len(page.Payments) == 0 {
+		return r.shortenSlice()
+	}
+	return nil
+}
+
+func (r *listingReader) confirmSlice() {
+	for _, key := range slices.SortedFunc(maps.Keys(r.slice.keys), func(a, b wire.FinishedKey) int { return bytes.Compare(a[:], b[:]) }) {
+		if flags, next := r.keys.addFlags(key, keyConfirmed), r.storage.next; flags&keyConfirmed == 0 && next != nil {
+			next.ConfirmedKeys = append(next.ConfirmedKeys, key[:]...)
+		}
+	}
+	r.position.ConfirmedUntilUnixNanos = r.slice.statedUntilUnixNanos
+	r.beginSlice(2*r.position.SliceNanos, 0)
+}
+
+// shortenSlice replaces an incomplete slice, or discards the listing if none is short enough.
+func (r *listingReader) shortenSlice() error {
+	switch s := r.slice; {
 	case r.position.SliceNanos > int64(minSliceDuration):
 		r.beginSlice(r.position.SliceNanos/2, 0)
 	case s.shortestCount+1 < maxShortestSliceCount:

@@ -109,6 +109,9 @@ func (r *listingReader) loadListing(done func(error)) {
 				r.keys.addFlags(makeShortKey(payment.Key), keyInDoubt)
 				r.addPayment(payment.Key, payment.Body)
 			}
+			for key := range splitKeys(segment.ConfirmedKeys) {
+				r.keys.addFlags(key, keyConfirmed)
+			}
 			r.storage.loadRowScan(segment.RowScan)
 			if r.storage.recordSegment(segment, r.Loop.GetElapsed()); segment.Position != nil {
 				r.position = segment.Position

@@ -1,8 +1,10 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
@@ -29,6 +32,8 @@ type returningGateway struct {
 	// omittedKey is counted, but is on no page of a period that is at least minOmittingPeriod long.
 	omittedKey        string
 	minOmittingPeriod time.Duration
+	// If listsKeysOnce, a second payment of a key in a period is counted, but is on no page.
+	listsKeysOnce bool
 }
 
 // install spreads the payments of l over the first 12 s of the first requested period.
@@ -66,7 +71,9 @@ func (g returningGateway) install(l *pagedListing) {
 		}
 		end, payments := min(start+listingPageSize, len(listed)), []matching.Payment{}
 		for _, index := range listed[start:end] {
-			if l.payments[index].Key != g.omittedKey || until.Sub(since) < g.minOmittingPeriod {
+			key := l.payments[index].Key
+			isRepeat := g.listsKeysOnce && slices.ContainsFunc(listed, func(other int) bool { return other < index && l.payments[other].Key == key })
+			if !isRepeat && (key != g.omittedKey || until.Sub(since) < g.minOmittingPeriod) {
 				payments = append(payments, l.payments[index])
 			}
 		}
@@ -134,6 +141,70 @@ func TestContinuingReturnsExcuseNoOmittedPayment(t *testing.T) {
 			require.True(t, l.isHeld())
 		})
 	}
+}
+
+func TestContinuingReturnsExcuseNoOmittedRepeat(t *testing.T) {
+	for _, listsKeysOnce := range []bool{true, false} {
+		for _, changeCount := range []int{1, 60} {
+			l := newPagedListing(t)
+			l.payments[90] = l.payments[40]
+			gateway := returningGateway{returnInterval: 10, selectReturn: selectLastPayment, listsKeysOnce: listsKeysOnce}
+			if listsKeysOnce {
+				gateway.selectReturn = func(listed []int, _ int) int { return listed[0] }
+			}
+			gateway.install(l)
+			l.changeLeaders(changeCount)
+			if changeCount == 1 {
+				l.leaderIndex--
+				l.RunFor(3 * time.Minute)
+			}
+			require.True(t, l.isHeld(), "%d leaders", changeCount)
+			hasCompared := l.group.getLeader().paymentHolds.List[0].Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE
+			require.Equal(t, !listsKeysOnce, hasCompared, "%d leaders", changeCount)
+		}
+	}
+}
+
+// This gateway adds a second to an overlap that ends at a whole one.
+func TestWidenedOverlapExcusesNoOmittedRepeat(t *testing.T) {
+	for repeatIndex := 55; repeatIndex < 100; repeatIndex += 10 {
+		l := newPagedListing(t)
+		l.payments[repeatIndex] = l.payments[40]
+		returningGateway{
+			returnInterval: 20, selectReturn: func(listed []int, _ int) int { return listed[0] }, resolution: time.Second, listsKeysOnce: true,
+		}.install(l)
+		l.startNode(0)
+		l.RunFor(3 * time.Minute)
+		require.True(t, l.isHeld(), "index %d", repeatIndex)
+	}
+}
+
+// Every tenth cursor of the slices expires, as in a long pause between two passes.
+func TestExpiredCursorOfASliceDiscardsNoOtherPage(t *testing.T) {
+	l := newPagedListing(t)
+	returningGateway{returnInterval: 10, selectReturn: selectLastPayment}.install(l)
+	createPage, wholePeriod, readingCount, sliceCallCount := l.createPage, "", 0, 0
+	hasExpired := false
+	l.createPage = func(query url.Values) map[string]any {
+		period := query.Get("since") + query.Get("until")
+		if wholePeriod = cmp.Or(wholePeriod, period); period != wholePeriod {
+			sliceCallCount++
+			hasExpired = sliceCallCount%10 == 0
+		} else if !query.Has("cursor") {
+			readingCount++
+		}
+		return createPage(query)
+	}
+	l.interceptPage = func(offset int) *executor.Reply {
+		if hasExpired = hasExpired && offset > 0; hasExpired {
+			return &executor.Reply{Status: http.StatusGone}
+		}
+		return nil
+	}
+	l.startNode(0)
+	l.RunFor(5 * time.Minute)
+	require.False(t, l.isHeld())
+	require.Equal(t, 1, readingCount)
 }
 
 func TestContinuingReturnsLetAManualHoldEndItsComparison(t *testing.T) {
