@@ -1152,6 +1152,10 @@ It then changed three tests for the [second call of the first page](bugs/return_
 | `largeLoss` counts a reading at its second page | The first one can now take two calls. The expected counts are unchanged. |
 | `TestPagesAreFetchedWhileEarlierOnesAreStored` expects two more calls | The second call of the first page, and the call ahead of the first one. |
 
+`TestSecondRestoreMatchesTheFirstLoss` failed once on a busy machine, since `status` met a partition that had served and was searching the archive for lost deployments again. By the code, the manual hold
+gives a partition the earliest start of all, which repeats that search and refuses commands meanwhile. The four calls of `status` that directly follow a restore or a cold start in `e2e` now wait while it gives that reason, and still
+require exit code 0 and the same text. No further model has read that either.
+
 ## A write ends the check of a dependent
 
 These follow [the rule](bugs/other_owner_inherits_dependent_mark.md) that a written dependent stays. A second model has read them, and found them as strict as that rule allows.
