@@ -63,6 +63,8 @@ type testGroup struct {
 	// uncommitted entries commit one in each commitInterval, unless the group is stalled.
 	uncommitted    []group.Entry
 	commitInterval time.Duration
+	// commitDelay is added to each commit, and does not delay the next.
+	commitDelay    time.Duration
 	lastCommitTime time.Duration
 	isStalled      bool
 	// executesOnAppend makes each replica execute an entry as soon as it is proposed.
@@ -292,7 +294,7 @@ func (r *testReplica) Propose(term uint64, data []byte) {
 		}
 	}
 	g.lastCommitTime = max(g.lastCommitTime, c.GetElapsed()) + g.commitInterval
-	c.Schedule(g.lastCommitTime-c.GetElapsed(), func() {
+	c.Schedule(g.lastCommitTime+g.commitDelay-c.GetElapsed(), func() {
 		if term == g.status.Term && !g.isStalled {
 			g.log, g.uncommitted = append(g.log, g.uncommitted[0]), g.uncommitted[1:]
 			g.updateReplicas()

@@ -12,10 +12,11 @@ import (
 )
 
 // hasWindow allows one entry in flight while entries spend their budget: a request waits for all those before its own.
+// A distant quorum gets two. A single one would take the requests of a whole round trip, and so spend its budget again.
 func (l *leader) hasWindow(itemCount int) bool {
-	inFlightCount := l.outcomes.CountProposals()
-	queuedCount := l.requests.Flow.CountQueuedEntries(inFlightCount, l.view.GetQuorumRoundTrip())
-	return flow.HasWindow(queuedCount, itemCount) && (inFlightCount == 0 || !l.machine.IsEntryBudgetSpent())
+	inFlightCount, roundTrip := l.outcomes.CountProposals(), l.view.GetQuorumRoundTrip()
+	queuedCount := l.requests.Flow.CountQueuedEntries(inFlightCount, roundTrip)
+	return flow.HasWindow(queuedCount, itemCount) && (inFlightCount == 0 || inFlightCount == 1 && roundTrip > 0 || !l.machine.IsEntryBudgetSpent())
 }
 
 // getItemWeight counts each result of a batch as an item, and each message of one while entries have no budget.

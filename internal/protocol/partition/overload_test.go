@@ -8,10 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 )
 
 func TestSlowCommandsAreRefusedInsteadOfFillingTheWindow(t *testing.T) {
@@ -29,6 +31,37 @@ func TestSlowCommandsAreRefusedInsteadOfFillingTheWindow(t *testing.T) {
 		require.Equal(t, wire.Code_CODE_OVERLOADED, refused.Code)
 		require.True(t, refused.AtCapacity)
 	}
+}
+
+func TestDistantPartitionServesItsLoadAgainAfterABurst(t *testing.T) {
+	const roundTrip, offerInterval = 100 * time.Millisecond, 10 * time.Millisecond
+	c := newTestCluster(t, 1, 1, 3)
+	g := c.groups[0]
+	roundTrips := roundtrip.NewTable(c.GetElapsed)
+	for range 16 {
+		roundTrips.RecordSample(2, roundTrip)
+		roundTrips.RecordSample(3, roundTrip)
+	}
+	roundTrips.Publish(func(group.NodeID) bool { return true }, time.Hour)
+	g.commitDelay, g.getLeader().view.RoundTrips = roundTrip, roundTrips
+	// countRefusals offers a command in each offerInterval for a second, and burstCount more at the beginning.
+	countRefusals := func(burstCount int) (refusalCount int) {
+		var calls []*pendingCall
+		for index := range burstCount + int(time.Second/offerInterval) {
+			if calls = append(calls, c.start(c.newCommand("burn add:a/1:a", "a/1"))); index >= burstCount {
+				c.RunFor(offerInterval)
+			}
+		}
+		for _, call := range calls {
+			if call.Response != nil && call.Code != wire.Code_CODE_OK {
+				refusalCount++
+			}
+		}
+		return refusalCount
+	}
+	require.Zero(t, countRefusals(0))
+	require.Positive(t, countRefusals(10))
+	require.Zero(t, countRefusals(0))
 }
 
 func TestFullArchiveBacklogOfADeciderRefusesCommandsAndStaysBounded(t *testing.T) {
