@@ -14,7 +14,7 @@ Five processes with clock offsets of up to 110 ms, under kills, pauses and cut l
 
 - They wait for a round trip to the farthest node, and for the skew to the slowest clock. With three local nodes and equal clocks on a busy machine, that was within the noise: a median of 11.7 ms against 11.3 ms, in one run each.
 - While any member is down, cut off or has an untrusted clock, they take 500 ms. One that has already taken 1.45 s can then be `unavailable`.
-- A node sends one message to every node, and gets one reply, at most once a millisecond. That was not measured on a large cluster.
+- A node sends one message to every node, and gets one reply, at [a bounded rate](time_confirmations_grow_with_cluster.md).
 - A module must be built again, which changes its code hash.
 
 **Tests.** `TestStrongReadOfAnotherPartitionHasNoEarlierTime` in `internal/protocol/node` fails without the wait, and its case "step back" without the floor. `TestOnlyAStrongReadOfTheTimeWaitsForTheSlowestClock` has the delays.

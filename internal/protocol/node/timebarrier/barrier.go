@@ -22,8 +22,9 @@ import (
 const (
 	// timeout counts from a read's arrival, and leaves slack below the promise of an answer within 2 s.
 	timeout = 1950 * time.Millisecond
-	// minRequestInterval lets the reads of a busy node share their messages.
-	minRequestInterval = time.Millisecond
+	// The reads of a busy node share their messages. Its requests are requestIntervalPerMember apart
+	// for each member, so that no node sends or receives more of them a second as the cluster grows.
+	requestIntervalPerMember = 200 * time.Microsecond
 )
 
 // Config holds the dependencies of a Barrier. Its functions are safe for concurrent use.
@@ -118,8 +119,9 @@ func (b *Barrier) dropSentAnswers() {
 
 func (b *Barrier) requestConfirmations() {
 	payload := wire.Marshal(&nodepb.TimeConfirmation{UnixNanos: b.unrequestedUnixNanos})
-	b.unrequestedUnixNanos, b.nextRequestTime = 0, b.Loop.GetElapsed()+minRequestInterval
-	for _, member := range topology.ListMembers(b.GetTopology()) {
+	members := topology.ListMembers(b.GetTopology())
+	b.unrequestedUnixNanos, b.nextRequestTime = 0, b.Loop.GetElapsed()+time.Duration(len(members))*requestIntervalPerMember
+	for _, member := range members {
 		b.sendMessage(group.NodeID(member.Id), payload)
 	}
 }
