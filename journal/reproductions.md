@@ -1,22 +1,43 @@
-# Earlier reproductions on protocol 4
+# Reproductions that do not pass as written
 
-160 scripts reproduce earlier bugs on real processes. All ran at 96d24372, three at a time on four cores, and 141 passed. None of the other 19 shows a bug: one is a stated limit, and a deliberate change
-defeats the set-up of the rest. Each case was shown another way. The copies ran at 96d24372 or 6859fadc, unless the table says otherwise.
+The testers' scripts reproduce bugs on real processes. This page explains each one that is known not to pass unchanged on protocol 5. Most others ran as copies that differ only in their ports and a prebuilt claims module. The runs below used `b88f9292` on four shared cores, once each.
 
-| Case | Cause | Shown instead by |
+## A fix defeats the set-up
+
+Each of these has a copy with another set-up, which passes, and which still shows the bug on a release that had it.
+
+| Script | Why the original does not pass | The copy | With the bug | Now |
+|---|---|---|---|---|
+| `limits/superseded_pass_continues` | It waits for a second request of the first page, but a new leader continues the listing. | Waits until a second process requests any page, and also allows only one logged release | `3cee434d`: 24 late pages, 2 releases | 0 late pages, 1 release |
+| `limits/tenant_job_starts_delay_others` | It waits for 80,000 queued sends, but a waiting run is no longer a send. | Also proceeds once run 82,000 is started and run 2,000 is unfinished | `3cee434d`: the other tenant's timer is 24.6 s late, and its job takes 54.8 s | 0.0 s and 0.8 s |
+| `limits/distant_replica_never_catches_up` | It waits for a snapshot, but the replica catches up from the log. | Waits until the replica is current. A second run deletes its data, which forces a snapshot. | `3cee434d`: two abandoned snapshots in 141 s, under 47 MB/s | Current after 30 s from the log, under 29 MB/s, and after 15 s from a snapshot, under 45 MB/s |
+| `access/chunked_body_memory` | It counts each connection without a response as 15 MiB of memory, and so reports 1,485 MiB at an RSS of 784. A node discards up to 16 MiB of a refused body before it responds. | Completes each request, counts those that get no 429, and also bounds the RSS by 1,024 MiB | `fc25118`: 1,500 MiB, RSS 1,891 | 330 MiB, RSS 771 |
+| `operations/claims_rollback_to_first_release` | It deploys today's claims module under protocol 1. That module uses `GetCaller`, which needs protocol 4. | Runs `finalize-upgrade` first | `fc25118`: pays 368,000 cents | Pays 8,000 |
+| `operations/finalize_idle_partition` | The same | Deploys the first release's claims | `fc25118`: 0 of 60 paid | 44 paid, and the 16 that the script allows need review |
+| `operations/first_release_backup_new_scope` | The same | The same | `fc25118`: paid twice. That release has no manual hold, so this run only supplied the statement. | Paid once |
+
+Two more lack an operator's step that a fix has added. Their copies pass with that step.
+
+| Script | Why the original does not pass |
+|---|---|
+| `tenants/role_unchecked_before_protocol_4` | An earlier release creates its cluster, whose [markers](bugs/restored_bootstrap_markers.md) now need `cluster bootstrap`. |
+| `restore/prune_deletes_last_restorable_backup` | `backup prune` now needs the archive, and exits with 2 without it. |
+
+## The scripts of scale need idle cores
+
+| Script | Result |
+|---|---|
+| `scale/payment_hold_scans_all_rows` | Passes. The hold took 13.9 s with almost no rows, and 13.8 s with 2.95 million claims. |
+| `scale/restore_reads_segments_serially` | Passes: the roll-forward took 1.6 s at a latency of 25 ms, of 6 s allowed. A first run, beside builds and three other scripts, failed with 9.1 s. It took 6.7 s without any latency, so it lacked CPU time; serial reads would have taken 40 s. |
+| `scale/cold_start_many_partitions` | It asks for ten cores. On four, beside builds and other scripts, its 1,024 partitions were not ready after 180 s and 521 CPU-seconds. That matches the [known issue](../docs/known-issues.md) `cold_start_compares_all_pairs`. [Ten idle cores](bugs/cold_start_election_loop.md) needed 30 to 37 s in an earlier measurement. |
+
+The `measure_*` scripts and `three_failures_together` take a rate, and are measurements.
+
+## Passes that prove less than they did
+
+| Scripts | Why | The copies |
 |---|---|---|
-| `decline_of_paid_claims`, `end_reconciliation_with_backlog`, `first_release_backup_new_scope`: claims are resubmitted after a restore that loses their payouts | The hold is manual | Copies with `effects release` pass, the last with a backup of `9722a29`. None of 20,000 claims was paid twice. |
-| `second_restore_skips_handler`: a second restore falls between a lost payment's record and its handler | The same | A copy with a release passes, but its kill now precedes the handler. `TestReleaseWaitsForTheArchive` and `TestRecordIsReopenedIfItWasClosedAfterTheKeptHistory` cover the rules. |
-| `retry_runs_on_both_clusters`: the original commits after the restore has read the archive | The stale restore exits | At 62804528, a copy that restores again: 435 retries got a receipt, one `too_old`, and none ran twice |
-| `old_disks_pay_twice`, `lost_position_is_accepted`: all nodes start on old disks | Old disks halt | `testOldDataDirectories`; at 62804528, a copy of the second that accepts the loss |
-| `stale_listing_reports_gap`: an object store lists late | The nodes never become ready on such storage | `TestLocationWithStaleListingsIsRefused` |
-| `renewal_reprices_previous_year`: a December claim follows a renewal | It calls `update_member`, which corrects a plan | `TestDecemberClaimAfterARenewalUsesItsOwnPlan` |
-| `slow_batch_stalls_partition`, `declared_rows_restart_attempts`: a handler loops for 0.35 s, or writes 3.6 MB from a short request | The [instruction limit](instruction-limit.md) rejects it | Copies with `//quorate:instruction-limit` pass. |
-| `claims_rollback_to_first_release`, `on_rejection_old_control_leader`, `upgrade_large_cluster`: a rolling restart from the first release | This build refuses peers of that release | Copies that start from `9722a29` pass. |
-| `finalize_idle_partition`: payouts of an idle partition wait for the upgrade | The same, and no payout waits under protocol 3 | `TestIdlePartitionLogsAFinalizedUpgradeOnce` |
-| `export_lost_with_healthy_holder`: the preferred leader is killed ten times while another node holds an export | It waits 60 s for that leader's return, whose delay [doubles each time](../docs/internals/recovery.md): 4, 8, 16 and over 25 s were measured | A copy with five kills passes. |
-| `gateway_added_after_cold_start`, `case_variant_after_rollback` | Their set-ups were already refused at `9722a29` | Their files in `bugs/` |
-| `revoked_token_after_split` | A [limit](fault-model-limits.md) | |
+| `outside/prune_deletes_listed_backups`, `losses/delete_trusts_empty_listing`, `losses/deleted_backup_breaks_later_backups` | Without the archive, `backup prune` and `backup delete` now exit with 2 and delete nothing. | Name the archive |
+| `outside/cold_pack_blocks_new_restore`, `outside/rekey_stores_corrupt_read`, `restore/cold_pack_blocks_restore`, `restore/damaged_old_pack_stops_payouts`, `restore/rolled_back_location_hides_pack` | `archive pack` now keeps a pack's segments for 12 hours, so a reader does not need the pack. | Pass `--min-pack-age 0s` |
 
-A script that only bounds what the bank pays, such as `lost_reissue`, can now pass because nobody releases its hold.
-An earlier run, at 62804528, found two bugs that are fixed: a polling query still starved a send for 9.4 s, and each invalid operator request waited for its record's replication.
+At `a68d3d79`, this page explained the 19 scripts that did not pass on protocol 4.
