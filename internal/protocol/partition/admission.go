@@ -20,7 +20,7 @@ func getPriority(message *wire.Request) flow.Priority {
 		return flow.PriorityBatch
 	case message.GetQuery().GetIndexInputs() != nil || message.GetQuery().GetIndexScan() != nil:
 		// The query's first run was admitted, and one refusal of its requests to all partitions would waste the others.
-		return flow.PriorityOperator
+		return flow.PriorityLaterRound
 	}
 	return flow.PriorityNormal
 }

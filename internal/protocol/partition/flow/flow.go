@@ -43,12 +43,13 @@ var stepRefuseRequest = probe.NewStep("flow.refuse_request")
 // Priority orders requests. Batch requests are proposed only when no other waits.
 type Priority int
 
-// The priorities. An operator's request, like a later round of a query that scans an index,
-// has PriorityNormal's queue, and is refused only by the memory bounds.
+// The priorities. The last two have PriorityNormal's queue. An operator's request is refused only by the memory bounds.
+// A later round of a query that scans an index needs no entry, so only a wait for the apply loop refuses it too.
 const (
 	PriorityNormal Priority = iota
 	PriorityBatch
 	PriorityOperator
+	PriorityLaterRound
 )
 
 // Request is what a Controller queues.
@@ -102,7 +103,8 @@ func (c *Controller[R]) Admit(request R, priority Priority, byteCount int, now t
 	}
 	wait, waitingCount := c.estimateWait(priority, now)
 	wait, waitingCount = max(wait, account.getOldestAge(priority, now)), min(waitingCount, c.countPrecedingTurns(account, priority))
-	isLate := wait > budget && waitingCount >= c.getReservedCount(budget) && priority != PriorityOperator
+	isExempt := priority == PriorityOperator || priority == PriorityLaterRound && (len(c.arrived) == 0 || now-c.arrivalTime <= budget)
+	isLate := wait > budget && waitingCount >= c.getReservedCount(budget) && !isExempt
 	if isLate || IsBeyondBound(c.unansweredCount+1, account.unansweredCount+1, MaxUnansweredCount) ||
 		IsBeyondBound(c.unansweredBytes+byteCount, account.unansweredBytes+byteCount, maxUnansweredBytes) {
 		stepRefuseRequest.Record()

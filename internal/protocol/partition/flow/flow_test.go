@@ -129,3 +129,12 @@ func TestBatchRequestsAreRefusedFirstAndOperatorsLast(t *testing.T) {
 	require.Equal(t, Verdict{RetryDelay: 2 * waitBudget}, admit(PriorityNormal, 2*waitBudget))
 	require.True(t, admit(PriorityOperator, 2*waitBudget).IsAdmitted)
 }
+
+func TestLaterRoundIsRefusedWhileTheApplyLoopIsBusy(t *testing.T) {
+	var c Controller[*testRequest]
+	for range MaxEntryItems {
+		require.True(t, c.Admit(&testRequest{}, PriorityLaterRound, 1, 0).IsAdmitted)
+	}
+	require.False(t, c.Admit(&testRequest{}, PriorityLaterRound, 1, 2*waitBudget).IsAdmitted)
+	require.True(t, c.Admit(&testRequest{}, PriorityOperator, 1, 2*waitBudget).IsAdmitted)
+}
