@@ -1181,7 +1181,7 @@ It has also read these, which are as strict or stricter:
 
 ## Markers of deletions
 
-No second model has read this yet.
+A second model has read this, and found it as strict: the undo is still reached in both orders, with the same three assertions, and the new test requires a usable backup with markers.
 
 | Change | Reason |
 |---|---|

@@ -11,8 +11,8 @@ A prune that was killed beside a restore with `--no-roll-forward` left only a di
 
 | Case | Choice |
 |---|---|
-| The marker's write is denied | The backup is kept. Going on would keep old schedulers working, but loses both backups beside a `delete` that may write. |
-| It fails otherwise, as at a full location | Only a backup with a later replacement is deleted, so that space can be freed. Every cycle has an earlier replacement. |
+| The marker's write is denied, or [fails for another cause than space](unmarked_deletion_leaves_no_backup.md) | The backup is kept. Going on would keep old schedulers working, but loses both backups beside a `delete` that may write. |
+| The location may be full | Only a backup with a later replacement is deleted, so that space can be freed. Every cycle has an earlier replacement. |
 | A killed command leaves its marker | That backup replaces no other, until a later prune deletes it. A restore from it is refused only if it discards a later backup's history. |
 
 The check after the deletion stays for the last two cases.

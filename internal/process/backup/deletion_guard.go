@@ -56,8 +56,8 @@ func (g *deletionGuard) checkDecision(ctx context.Context, store ObjectStore, na
 // beginDeletion writes marker, and then checks the decision.
 func (g *deletionGuard) beginDeletion(ctx context.Context, store ObjectStore, name, marker string) error {
 	// A full location must stay prunable. Every cycle of deletions has one with an earlier replacement, and that is refused there.
-	if err := store.Write(ctx, marker, nil); err != nil && (g.replacementName < name || blobstore.IsDenied(err)) {
-		return errors.New("its deletion cannot be recorded, which needs credentials that may write: " + err.Error())
+	if err := store.Write(ctx, marker, nil); err != nil && (g.replacementName < name || !blobstore.MayBeFull(err)) {
+		return errors.New("its deletion cannot be recorded, which needs a write to this location: " + err.Error())
 	}
 	if err := RequireNoDeletion(ctx, store, g.replacementName); err != nil {
 		return fmt.Errorf("its replacement %s: %s", g.replacementName, err.Error())

@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -65,9 +66,11 @@ func (b bucketBackend) ReadRange(ctx context.Context, name string, offset, lengt
 	return readContent(ctx, reader, reader.Size()-offset, length)
 }
 
-// IsDenied reports whether a request has failed for lack of a permission.
-func IsDenied(err error) bool {
-	return errors.Is(err, fs.ErrPermission) || gcerrors.Code(err) == gcerrors.PermissionDenied
+// MayBeFull reports whether a write may have failed for lack of space. S3 defines no status for that, so each store has its own.
+func MayBeFull(err error) bool {
+	statusCodes := []int{http.StatusBadRequest, http.StatusForbidden, http.StatusInternalServerError, http.StatusInsufficientStorage}
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) ||
+		gcerrors.Code(err) != gcerrors.PermissionDenied && slices.ContainsFunc(statusCodes, func(code int) bool { return hasStatus(err, code) })
 }
 
 func hasStatus(err error, statusCode int) bool {

@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // faultyBackupStore omits hiddenNames from its listings of the manifests, and fails one read of corruptName.
@@ -223,9 +224,10 @@ func (s unwritableBackupStore) Write(ctx context.Context, name string, blocks ..
 
 func TestConcurrentDeletionsKeepABackupWithoutAnUndo(t *testing.T) {
 	noUndo, denied := unwritableBackupStore{prefix: export.ManifestPrefix, err: context.Canceled}, unwritableBackupStore{err: fs.ErrPermission}
-	full := unwritableBackupStore{err: syscall.ENOSPC}
+	full, timedOut := unwritableBackupStore{err: syscall.ENOSPC}, unwritableBackupStore{err: blobstore.ErrTimeout}
 	for name, test := range map[string]struct{ prune, delete unwritableBackupStore }{
 		"killed": {noUndo, noUndo}, "both denied": {denied, denied}, "prune denied": {denied, noUndo}, "full location": {full, full},
+		"prune timed out": {timedOut, noUndo},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startChainTest(t)
@@ -248,6 +250,20 @@ func TestConcurrentDeletionsKeepABackupWithoutAnUndo(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPruneAtAFullLocationKeepsABackupBesideADeletionThatCanWrite(t *testing.T) {
+	c := startChainTest(t)
+	c.requireBackup(backup.CreateOptions{Store: c.store})
+	later := c.requireBackup(backup.CreateOptions{Store: c.store})
+	interleaved := &interleavedBackupStore{Store: c.store, beforeDelete: func() { _ = backup.Delete(t.Context(), c.store, later.Name, acceptHistory) }}
+	_, _ = c.pruneLater(unwritableBackupStore{ObjectStore: interleaved, err: syscall.ENOSPC}, 2*time.Hour)
+	knownbug.ExpectFailure(t, "unmarked_deletion_leaves_no_backup", func() error {
+		if len(c.listUsable()) == 0 {
+			return errors.New("no backup is left")
+		}
+		return nil
+	})
 }
 
 func TestPruneEndsAKilledDeletionEvenAtAFullLocation(t *testing.T) {
