@@ -217,6 +217,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [data-loss-review](data-loss-review.md): Review of the fixes for lost data and wrong payments
 - [payment-gate-review](payment-gate-review.md): An independent test of the payment gate
 - [changed-tests](changed-tests.md): Tests that were changed after they failed (partly reverted)
+- [untried-leads](untried-leads.md): Verdicts on suspected bugs, and those that nobody has tried
 - [reproductions](reproductions.md): Reproductions that do not pass as written
 - [ci-scheduling](ci-scheduling.md): Scheduling CI
 

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // newJobCluster has four rows, and a job that pays for one each second. It has no Matcher.
@@ -73,6 +75,25 @@ func TestLostCancellationKeepsTheHoldAndTheJobWaiting(t *testing.T) {
 	require.Contains(t, lost[0].Detail, "quorate jobs pause")
 	require.EqualValues(t, 1, c.getJob().Run.Counts.VisitedCount)
 	require.Equal(t, 1, c.countPayments())
+}
+
+func TestLostCancellationStopsTheJobWithoutAGateway(t *testing.T) {
+	c := newJobCluster(t)
+	c.config.Gateways = nil
+	c.RunFor(800 * time.Millisecond)
+	entryCount := len(c.group.log)
+	cancel := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, Key: "script/table/j/"}
+	require.Equal(t, wire.Code_CODE_OK, c.sendOperation(cancel).Code)
+	c.RunFor(5 * time.Second)
+	require.EqualValues(t, 1, c.getJob().Run.Counts.VisitedCount)
+	c.loseHistory(entryCount)
+
+	knownbug.ExpectFailure(t, "cancelled_job_runs_without_gateway", func() error {
+		if visitedCount := c.getJob().Run.Counts.VisitedCount; visitedCount != 1 {
+			return fmt.Errorf("VisitedCount is %d after the loss of the cancellation, expected 1", visitedCount)
+		}
+		return nil
+	})
 }
 
 func TestLostResumptionOfAJobKeepsTheHold(t *testing.T) {
