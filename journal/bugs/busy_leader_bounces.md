@@ -8,6 +8,6 @@
 
 **Fix.** Only the ticks in which the loop finishes no entry count toward a handover. A replica that has handed over for that declines leadership for 10 to 80 s, like one whose commits were overdue. A follower with a backlog still declines a transfer.
 
-**Cost.** A loop that is slow, but finishes an entry in every tick, keeps its leadership until placement moves it. What delayed the loop on the 15 machines was not traced, and they were not run again.
+**Cost.** A loop that is slow, but finishes an entry in every tick, keeps its leadership until placement moves it. What delayed the loop on the 15 machines was not traced, and they were not run again. The first handover to such a node [still stops its partition](handover_to_slow_node_stalls.md).
 
 **Test.** `TestLeaderWhoseApplyLoopHasABacklogStays` and `TestLeadershipReturnsLateToAReplicaThatStallsOnlyAsLeader` in `internal/protocol/replica`.

@@ -32,5 +32,9 @@ Three processes, 100 ms apart, got 900 small commands a second on one partition,
 So one faulty machine, which the quorum did not need, made a healthy partition refuse its normal load. A stricter test of overload was not built. The pauses themselves fill the entries, so full ones do not show that the load exceeds the capacity,
 and any pause in a real overload misses the target of 90% goodput.
 
-**Tests.** In `internal/protocol/partition`, `TestSlowerFollowerCatchesUpInOverload` is the expected failure `slower_follower_stays_behind`.
+**A slow catch-up near capacity** has the same cause. A returning replica of equal speed gains only by the capacity that the load leaves, so at 80% it needs four times its absence.
+On real processes, a killed node took [10 to 19 s](../engine-tuning.md#recovery-near-capacity). [Each fault of `quorate check --faults all` has passed at 80%](../promise-check.md#the-checker-near-capacity), but in four runs of at most 130 s of load, not in one.
+In simulated time, an absence of 4 s takes 15.7 s. That test has no cold caches, shared cores or snapshots, so it does not account for the 50 s of an old disk.
+
+**Tests.** In `internal/protocol/partition`, `TestSlowerFollowerCatchesUpInOverload` and `TestReturningFollowerCatchesUpNearCapacity` are the expected failure `slower_follower_stays_behind`.
 `TestFollowerThatTheQuorumDoesNotNeedCostsNoThroughput` fails with the attempt, with 109 receipts instead of 201.

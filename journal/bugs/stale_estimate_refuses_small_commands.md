@@ -11,6 +11,6 @@ From 8 to 12 s later, 25% and 35% of them were `overloaded` in two runs, and non
 Counting every receipt would instead end the estimate of large transactions that do run on the node.
 
 **What remains.** The home's node does not learn what a decider on other nodes writes, so the window does not bound that.
-Small commands are also refused just after each large run of their handler: 1% of 1,000 a second, beside three runs of 3 MB a second, in one run on busy cores.
+Small commands are also [refused just after each large run](large_run_refuses_small_commands.md) of their handler.
 
 **Tests.** `TestTransactionsThatRunOnOtherNodesEndALargeEstimate` fails without the fix. `TestReceiptKeepsTheEstimateOfALocalRunOrALargeResult` covers its conditions.
