@@ -1228,3 +1228,10 @@ The tests were never released. A second model has read the diff, and restored th
 | `TestSlowerFollowerCatchesUpInOverload` is the expected failure, and `TestMuchSlowerFollowerCatchesUpInOverload` is deleted | [The bug](bugs/slow_follower_never_catches_up.md) is open for every slower follower. The workload is the same. |
 | `TestFollowerThatTheQuorumDoesNotNeedCostsNoThroughput` replaces `TestFollowerCostsAtMostHalfOfTheThroughputAndAStuckOneNothing` | It permits no cost, instead of half. |
 | `TestFollowerReportsItsDigestsDuringABacklog` is deleted | Only the pauses needed those reports. |
+
+## A kept dependent of protocol 4, and a reference writer
+
+| Change | Reason |
+|---|---|
+| `newKeptDependentCluster` calls the new `keepDependent` | The tests of protocol 4 share those steps. A second model has read it: the steps and both assertions are the same. |
+| `TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation` also runs under protocol 4 | It shares its entry with [an expected failure](bugs/old_speculation_does_not_replay.md). Its assertions are the same, and it still fails without the fix. No second model has read that. |

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"bytes"
+	"fmt"
 	"sync"
 	"testing"
 
@@ -15,6 +17,8 @@ import (
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 type goroutineWorkers int
@@ -73,6 +77,8 @@ func TestParallelExecutionEqualsSerialOrder(t *testing.T) {
 type accessReportingLoader struct {
 	coretest.Loader
 	execution.Program
+	// hasFourthReleaseWorkers gives the readers the input that those workers did, which ran them before the writer.
+	hasFourthReleaseWorkers bool
 }
 
 func (l accessReportingLoader) Load(hash execution.CodeHash, read func() (*wire.Artifact, error)) (execution.Program, error) {
@@ -82,13 +88,17 @@ func (l accessReportingLoader) Load(hash execution.CodeHash, read func() (*wire.
 }
 
 func (l accessReportingLoader) Invoke(invocation *execution.Invocation, host execution.Host) (execution.Outcome, error) {
+	if l.hasFourthReleaseWorkers && bytes.Contains(invocation.Request, []byte("get:@fees")) {
+		invocation.ReferenceAccess = execution.ReferenceAccessEmpty
+	}
 	outcome, err := l.Program.Invoke(invocation, host)
 	outcome.Result = append(outcome.Result, byte(invocation.ReferenceAccess))
 	return outcome, err
 }
 
-func TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation(t *testing.T) {
-	c := newTestCluster(t, 0, 1)
+// applyFirstReferenceChange applies an entry with a writer that declares a remote call, and two readers. replayLog returns a new replica's root.
+func applyFirstReferenceChange(t *testing.T, protocolVersion uint32) (replayLog func(runner.Workers, accessReportingLoader) []byte) {
+	c := newTestClusterAtVersion(t, protocolVersion, 0, 1)
 	c.placement.NamedGroups[schema.ReferenceEntityID] = 0
 	c.deployChanged("inner", 2, func(manifest *wire.Manifest) {
 		manifest.Module = "inner"
@@ -104,14 +114,31 @@ func TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation(t *testing.T) 
 		makeCommandItem(c.newCommand("get:@fees:k", "a/1")), makeCommandItem(c.newCommand("get:@fees:k", "a/2")))
 	require.NotZero(t, results[0].PendingAttempt)
 
-	replayLog := func(workers runner.Workers) []byte {
+	return func(workers runner.Workers, loader accessReportingLoader) []byte {
 		replica := c.openMachine(0, kvtest.NewStore(), 0)
-		replica.runner.Workers, replica.runner.Loader = workers, accessReportingLoader{}
+		replica.runner.Workers, replica.runner.Loader = workers, loader
 		for _, entry := range c.partitions[0].log {
 			_, err := replica.Apply(entry)
 			require.NoError(t, err)
 		}
 		return replica.GetTree().GetRoot()
 	}
-	require.Equal(t, replayLog(nil), replayLog(goroutineWorkers(2)))
+}
+
+func TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation(t *testing.T) {
+	for _, protocolVersion := range []uint32{version.Fourth, version.Fifth} {
+		replayLog := applyFirstReferenceChange(t, protocolVersion)
+		require.Equal(t, replayLog(nil, accessReportingLoader{}), replayLog(goroutineWorkers(2), accessReportingLoader{}))
+	}
+}
+
+func TestFirstReferenceChangeReplaysAsTheWorkersOfTheFourthReleaseRanIt(t *testing.T) {
+	replayLog := applyFirstReferenceChange(t, version.Fourth)
+	archivedRoot, replayedRoot := replayLog(nil, accessReportingLoader{hasFourthReleaseWorkers: true}), replayLog(nil, accessReportingLoader{})
+	knownbug.ExpectFailure(t, "old_speculation_does_not_replay", func() error {
+		if !bytes.Equal(archivedRoot, replayedRoot) {
+			return fmt.Errorf("the replay has the root %x, expected %x", replayedRoot, archivedRoot)
+		}
+		return nil
+	})
 }
