@@ -1145,6 +1145,8 @@ A second model read these, and the expected failures that became `TestReturnsInB
 All are as strict, but no test was left of a hold that no slice can end and whose returns then cease. `TestHoldOfAWidenedListingEndsOnceItsReturnsCease` restores that.
 
 It then changed three tests for the [second call of the first page](bugs/return_inside_first_page_hides_lost_payment.md). Another model has read their diff, and found them **as strict**: only the count of calls changes.
+A third one read each user of these helpers, and agrees. The unrecorded call never ends a listing, and no test omits a key of the first page. `TestListingKeepsTheRateLimitAndRetryAfter` does not see the interval after that call, which `startPageCall` sets like any other.
+It also read `listsKeysOnce` and `lastReturnCall` of `returningGateway`, and added `margin`. Their zero values leave the earlier tests as they were.
 
 | Change | Reason |
 |---|---|

@@ -11,6 +11,6 @@ A first version accepted an overlap that the gateway had widened into the new sl
 
 **Cost.** Only with returns. In the simulator, 30 pages with a random return at every 5th, 9th or 20th call take 128, 115 and 39 calls on average over 12 seeds, instead of 118, 111 and 39. With whole seconds they take 165, 144 and 40, and 200 at most.
 The stored listing grows by 12 bytes for each key. A slice of over about 190,000 keys exceeds a segment, so a new leader repeats the slices from there on.
-A gateway that adds over 1 ms to the end of every period confirms no overlap, and so falls under `returns_keep_hold_of_widened_listing`.
+A gateway that adds over 1 ms to the end of every period confirmed no overlap, which [took another fix](margin_of_period_keeps_hold.md).
 
 **Tests.** `TestContinuingReturnsExcuseNoOmittedRepeat` in `internal/protocol/partition` fails without the fix, and `TestWidenedOverlapExcusesNoOmittedRepeat` with its first version.

@@ -40,6 +40,8 @@ type listingReader struct {
 	position *wire.ListingPosition
 	// slice is nil until the last page has been compared.
 	slice *listingSlice
+	// marginNanos is what the gateway has added to the end of an overlap, or 0. A slice begins, and its overlap ends, that much earlier.
+	marginNanos int64
 	// steps precede the next page. The first one is repeated after an error.
 	steps   []step
 	pager   pager
@@ -59,7 +61,7 @@ func (p *pass) createListingReader() *listingReader {
 func (r *listingReader) clearListing() {
 	r.batch, r.kept, r.steps, r.storage = map[string]*candidate{}, map[string]*candidate{}, nil, listingStorage{}
 	r.position, r.pager.repeatedPageTotal = &wire.ListingPosition{SinceUnixNanos: r.comparison.period.sinceUnixNanos}, nil
-	r.batchCount, r.calls, r.slice = 0, pageCalls{}, nil
+	r.batchCount, r.calls, r.slice, r.marginNanos = 0, pageCalls{}, nil, 0
 	r.keys.clearListedKeys()
 }
 

@@ -87,7 +87,7 @@ func (r *listingReader) beginSlice(durationNanos int64, shortestCount int) {
 	start := max(r.position.ConfirmedUntilUnixNanos, whole.sinceUnixNanos)
 	r.position.SliceNanos = max(min(durationNanos, whole.untilUnixNanos-start), int64(minSliceDuration))
 	r.calls, r.slice = pageCalls{}, &listingSlice{
-		period: period{max(start-int64(sliceOverlap), whole.sinceUnixNanos), min(start+r.position.SliceNanos, whole.untilUnixNanos)},
+		period: period{max(start-int64(sliceOverlap)-r.marginNanos, whole.sinceUnixNanos), min(start+r.position.SliceNanos, whole.untilUnixNanos)},
 		keys:   map[wire.FinishedKey]struct{}{}, shortestCount: shortestCount,
 	}
 }
@@ -126,7 +126,7 @@ func (r *listingReader) addSlicePage(page *Statement) error {
 	if len(s.sharedKeys) == 0 {
 		r.confirmSlice()
 	} else {
-		r.calls, s.period.untilUnixNanos = pageCalls{}, r.position.ConfirmedUntilUnixNanos
+		r.calls, s.period.untilUnixNanos = pageCalls{}, r.position.ConfirmedUntilUnixNanos-r.marginNanos
 	}
 	return nil
 }
@@ -137,6 +137,9 @@ func (r *listingReader) addOverlapPage(page *Statement) error {
 	end := r.position.ConfirmedUntilUnixNanos
 	if excess := page.Until.Sub(time.Unix(0, end)); excess > 0 {
 		if s.period.untilUnixNanos < end {
+			if margin := int64(page.Until.Sub(time.Unix(0, s.period.untilUnixNanos))); margin < end-r.comparison.period.sinceUnixNanos {
+				r.marginNanos = margin
+			}
 			return r.shortenSlice()
 		}
 		if excess > sliceOverlap {
@@ -151,6 +154,7 @@ func (r *listingReader) addOverlapPage(page *Statement) error {
 	if s.cursor = page.NextCursor; len(s.sharedKeys) == 0 {
 		r.confirmSlice()
 	} else if s.cursor == "" || len(page.Payments) == 0 {
+		r.marginNanos = 0 // It may have been too large.
 		return r.shortenSlice()
 	}
 	return nil

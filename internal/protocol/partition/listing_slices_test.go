@@ -29,6 +29,8 @@ type returningGateway struct {
 	isCursorOffset bool
 	// resolution is the multiple to which a period is widened. Its ends are excluded.
 	resolution time.Duration
+	// margin is then added to both ends.
+	margin time.Duration
 	// omittedKey is counted, but is on no page of a period that is at least minOmittingPeriod long.
 	omittedKey        string
 	minOmittingPeriod time.Duration
@@ -54,7 +56,7 @@ func (g returningGateway) install(l *pagedListing) {
 		if firstTime.IsZero() {
 			firstTime = since
 		}
-		since, until = since.Truncate(g.resolution), until.Truncate(g.resolution).Add(g.resolution)
+		since, until = since.Truncate(g.resolution).Add(-g.margin), until.Truncate(g.resolution).Add(g.resolution+g.margin)
 		cursor, _ := strconv.Atoi(query.Get("cursor"))
 		if len(l.callTimes)%g.returnInterval == 0 && (g.lastReturnCall == 0 || len(l.callTimes) <= g.lastReturnCall) {
 			if returnable := selectIndexes(func(index int) bool { return l.payments[index].Key != lostListedPayment.Key }); len(returnable) > 0 {
@@ -176,6 +178,17 @@ func TestWidenedOverlapExcusesNoOmittedRepeat(t *testing.T) {
 		l.startNode(0)
 		l.RunFor(3 * time.Minute)
 		require.True(t, l.isHeld(), "index %d", repeatIndex)
+	}
+}
+
+func TestMarginOfAPeriodKeepsOnlyTheHoldOfAnOmittedRepeat(t *testing.T) {
+	for _, repeatIndex := range []int{40, 48, 55, 75, 95} {
+		l := newPagedListing(t)
+		l.payments[repeatIndex] = l.payments[40]
+		returningGateway{returnInterval: 10, selectReturn: selectLastPayment, margin: 150 * time.Millisecond, listsKeysOnce: true}.install(l)
+		l.startNode(0)
+		l.RunFor(4 * time.Minute)
+		require.Equal(t, repeatIndex != 40, l.isHeld(), "index %d", repeatIndex)
 	}
 }
 
