@@ -218,21 +218,6 @@ func (n *nightlyTest) waitUntilServing() {
 	})
 }
 
-// readStatus requires exit code 0, but waits for the second search of a partition to which the manual hold brings an earlier start.
-func (n *nightlyTest) readStatus() string {
-	var output []byte
-	var err error
-	waitUntil(n.T, func() error {
-		output, err = newCommand(n.T, "status", "--cluster", n.clusterFilePath).CombinedOutput()
-		if err != nil && strings.Contains(string(output), "searching the archive for lost deployments") {
-			return fmt.Errorf("the status is %s", output)
-		}
-		return nil
-	})
-	require.NoError(n, err, "%s", output)
-	return string(output)
-}
-
 // requireLostTransfer requires that the operator sees the transfer of $80, and acknowledges it.
 func (n *nightlyTest) requireLostTransfer(hasOtherBody bool) {
 	var lost client.LostPayment
@@ -295,7 +280,7 @@ func TestSecondRestoreMatchesTheFirstLoss(t *testing.T) {
 	// The same key as the lost transfer, with another amount.
 	n.addClaim("C", 500)
 	n.runTransfer("2027-01-01")
-	require.Contains(t, n.readStatus(), "bank is held")
+	require.Contains(t, n.run(0, "status").stdout, "bank is held")
 	n.createBackup()
 
 	n.restoreToDevCluster()
@@ -350,7 +335,7 @@ func testOldDataDirectories(t *testing.T, canList bool) {
 	}
 	settleTransfer := func(date string) {
 		n.runTransfer(date)
-		if !canList && strings.Contains(n.readStatus(), "bank is held") {
+		if !canList && strings.Contains(n.run(0, "status").stdout, "bank is held") {
 			n.supplyStatement()
 		}
 	}

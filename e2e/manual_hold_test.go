@@ -27,7 +27,7 @@ func testLossWithForgottenKeys(t *testing.T, expectedCause string, markCut, rest
 	restore(n)
 	n.runTransfer("2027-01-02")
 	require.Equal(t, "open", n.waitForLostRecord("claim_ids").State)
-	require.Contains(t, n.readStatus(), expectedCause)
+	require.Contains(t, n.run(0, "status").stdout, expectedCause)
 	require.Contains(t, n.run(1, "effects", "release", "--original-archive").stderr, "known to be lost")
 	n.releaseAndDecline()
 	n.addClaim("C", 500)
@@ -39,7 +39,7 @@ func TestSecondRestoreInheritsTheHoldOfARestoreUntilATime(t *testing.T) {
 	var cutTime time.Time
 	testLossWithForgottenKeys(t, "earlier_cut", func(*nightlyTest) { cutTime = time.Now() }, func(n *nightlyTest) {
 		n.restoreToOwnNodes("--until", cutTime.Format(time.RFC3339Nano))
-		require.Contains(t, n.readStatus(), "earlier_cut")
+		require.Contains(t, n.run(0, "status").stdout, "earlier_cut")
 		n.restoreToOwnNodes()
 	})
 }

@@ -1156,7 +1156,7 @@ It also read `listsKeysOnce` and `lastReturnCall` of `returningGateway`, and add
 
 `TestSecondRestoreMatchesTheFirstLoss` failed once on a busy machine, since `status` met a partition that had served and was searching the archive for lost deployments again. By the code, the manual hold
 gives a partition the earliest start of all, which repeats that search and refuses commands meanwhile. The four calls of `status` that directly follow a restore or a cold start in `e2e` now wait while it gives that reason, and still
-require exit code 0 and the same text. No further model has read that either.
+require exit code 0 and the same text. A second reader found that **weaker**, since [the system was wrong](bugs/repeated_search_stops_commands.md), and restored the four calls with the fix.
 
 ## A write ends the check of a dependent
 
@@ -1197,7 +1197,7 @@ A second model has read this, and found it as strict: the undo is still reached 
 | The expected failure `unreadable_deployment_bars_nothing` left `TestBarReturnsOnceItsSegmentIsReadable` | That test's client fails the whole search, so no record could help. Two tests now damage the real segments: one with the record, and the expected failure without it. |
 | `archiver_memory_test.go` compares `GetWriteDuration` with `StallTimeout` | That was the body of `IsStalled`. |
 
-A model that did not write these three has read them, and found each as strict as before. It then made this change, which no second model has read:
+A model that did not write these three has read them, and found each as strict as before. It then made this change. A further model has read it: the higher limits are the cost of that fix, and leave no slack.
 
 | Change | Reason |
 |---|---|

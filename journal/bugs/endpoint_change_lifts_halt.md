@@ -14,5 +14,7 @@ A directory stays open, and three locations are identified after the calls, so t
 **Cost.** After six epochs, the comparison takes 10 round trips instead of 6, and the search 9 instead of 7. At 700 ms a request, the first command came after 14.5 s instead of 13.2 s, in single runs.
 
 **Not covered.** An endpoint that changes and returns between the two checks, as a load balancer with one empty server does, and a copy that ends exactly where the disks do.
+Both are outside the [fault model](../../docs/concepts/guarantees.md#fault-model), in which a sole location keeps every confirmed write and lists it at once. The second is its limit `K2`.
+In the first, the empty server can answer just the listings beyond the log's end, and the node then gets exactly the answers of a harmless cold start, so no further check decides it.
 
 **Test.** `TestChangeOfEndpointHidesNoLossFromAColdStart` in `internal/process/ledger` changes the endpoint after each round trip, and had 16 misses without the fix. On real processes, the halt then outlasted 30 changes.

@@ -1,11 +1,13 @@
 package schema
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 const requiredName = "field account/balances/address"
@@ -35,4 +37,16 @@ func TestRequiredNameMustBeDeclared(t *testing.T) {
 	require.NoError(t, CheckCompatibility(nil, manifest))
 	manifest.Required = []string{requiredName + "es"}
 	require.ErrorContains(t, CheckCompatibility(nil, manifest), "is listed in Module.Required, but the module does not declare it")
+}
+
+// A rollback to this version is allowed, so the bar of a lost deployment should end with it too.
+func TestVersionThatDropsTheParentLacksNoRequiredName(t *testing.T) {
+	withoutEntity := schematest.NewManifest()
+	withoutEntity.Dropped = []string{"entity account"}
+	knownbug.ExpectFailure(t, "bar_ignores_dropped_parent", func() error {
+		if name := FindMissingName([]string{requiredName}, withoutEntity); name != "" {
+			return fmt.Errorf("%q is missing, although its entity type is dropped", name)
+		}
+		return nil
+	})
 }

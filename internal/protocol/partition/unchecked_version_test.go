@@ -249,26 +249,101 @@ func TestPartialReadsKeepTheUnionOfTheirBars(t *testing.T) {
 	}
 }
 
-// The record is that of another partition, which has lost the activation. This one has only staged the version, and has logged for longer.
-func TestRecordBeforeTheEndOfTheKeptHistoryBarsUntilItsLossIsAcknowledged(t *testing.T) {
-	c := newMatchedCluster(t)
-	stage, activation := createChangedDeployment(t, requireNotesTable)
-	require.Zero(t, c.call(stage).Code)
+// recordActivationOfPeer stages a version with Module.Required, and adds the record of another partition that has activated it.
+func (c matchedCluster) recordActivationOfPeer() {
+	stage, activation := createChangedDeployment(c.t, requireNotesTable)
+	require.Zero(c.t, c.call(stage).Code)
 	c.waitUntilStable()
 	c.RunFor(5 * time.Second)
 	record := &wire.ModuleVersion{CodeHash: activation.GetActivateModule().CodeHash, DeployedUnixNanos: c.GetUnixNanos()}
-	require.NoError(t, c.store.Write(t.Context(), fmt.Sprintf("ledger/versions/%016x-%x", record.DeployedUnixNanos+int64(time.Minute), record.CodeHash), wire.Marshal(record)))
+	require.NoError(c.t, c.store.Write(c.t.Context(), fmt.Sprintf("ledger/versions/%016x-%x", record.DeployedUnixNanos+int64(time.Minute), record.CodeHash), wire.Marshal(record)))
 	c.RunFor(5 * time.Second)
-	require.NotNil(t, c.call(c.newCommand("add:a/2:a", "a/2")).Receipt)
+}
+
+// acceptLossOfCommand keeps one command, loses the next, and continues in epochID.
+func (c matchedCluster) acceptLossOfCommand(epochID uint64) {
+	require.NotNil(c.t, c.call(c.newCommand("add:a/2:a", "a/2")).Receipt)
 	c.waitUntilStable()
 	c.loseArchivedCommand()
 	c.group.acceptDataLosses()
-	c.group.beginEpoch(2)
+	c.group.beginEpoch(epochID)
 	c.RunFor(30 * time.Second)
+}
+
+// The record is that of another partition, which has lost the activation. This one has only staged the version, and has logged for longer.
+func TestRecordBeforeTheEndOfTheKeptHistoryBarsUntilItsLossIsAcknowledged(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.recordActivationOfPeer()
+	c.acceptLossOfCommand(2)
 	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
 	c.releaseManualHold()
 	c.group.beginEpoch(3)
 	c.RunFor(3 * time.Second)
 	require.True(t, c.group.getLeader().IsHoldingPayments())
 	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
+}
+
+func TestRecordBeforeAnEarlierColdStartBarsAStagingPartition(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.recordActivationOfPeer()
+	c.group.beginEpoch(2)
+	c.RunFor(time.Minute)
+	require.False(t, c.group.getLeader().IsHoldingPayments())
+	c.acceptLossOfCommand(3)
+	knownbug.ExpectFailure(t, "cold_start_hides_staged_deployment", func() error {
+		if c.call(c.newCommand("add:a/1:a", "a/1")).Receipt != nil {
+			return errors.New("the barred version has committed a command")
+		}
+		return nil
+	})
+}
+
+// spreadEarlierStart logs the manual hold of a partition whose kept history has ended at sinceUnixNanos.
+func (c matchedCluster) spreadEarlierStart(sinceUnixNanos int64) {
+	hold := &wire.ManualHold{Causes: []string{"accepted_loss"}, SinceUnixNanos: sinceUnixNanos, Epoch: c.group.getLeader().view.GetMachine().GetLineage().GetEpoch()}
+	response := c.sendOperation(&wire.EffectOperation{
+		Action: wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: "bank",
+		Matching: &wire.MatchingStep{Step: &wire.MatchingStep_ChangeManualHold{ChangeManualHold: &wire.ManualHoldChange{Hold: hold}}},
+	})
+	require.Zero(c.t, response.Code, response.Message)
+}
+
+func TestEarlierStartOfAHoldStopsCommandsOnlyIfAStagedVersionCanBarThem(t *testing.T) {
+	for _, isStaged := range []bool{false, true} {
+		c := newMatchedCluster(t)
+		startUnixNanos := c.GetUnixNanos()
+		if isStaged {
+			c.recordActivationOfPeer()
+		}
+		c.group.beginEpoch(2)
+		c.RunFor(time.Minute)
+		c.acceptLossOfCommand(3)
+		readable := c.archive.Client
+		c.archive.Client = failingSearchClient{readable}
+		c.spreadEarlierStart(startUnixNanos)
+		if isStaged {
+			require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "searching the archive")
+			c.archive.Client = readable
+			c.RunFor(5 * time.Second)
+			require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
+		} else {
+			c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
+			c.spreadEarlierStart(startUnixNanos - 1)
+			c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
+		}
+	}
+}
+
+func TestEarlierStartOfAHoldKeepsTheBars(t *testing.T) {
+	c, _, _ := loseRequiringDeployment(t)
+	c.archive.Client = failingSearchClient{c.archive.Client}
+	c.spreadEarlierStart(c.GetUnixNanos() - int64(time.Hour))
+	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
+}
+
+// failingSearchClient ends no search of lost deployments.
+type failingSearchClient struct{ checkpoint.ArchiveClient }
+
+func (failingSearchClient) ListLostDeployments(context.Context, ledger.End, int64) ([]ledger.LostDecision, error) {
+	return nil, errors.New("outage")
 }

@@ -42,6 +42,9 @@ type lostDeployments struct {
 	unreadableCount              int
 	// followsComparison is true if this process has seen the epoch begin, when no hold shows an accepted loss yet.
 	followsComparison bool
+	// isOptional is true if the search only repeats a finished one from an earlier start, and no staged version bars an active one.
+	// A rollout stages a version everywhere before its first activation, so that search can add no bar of an active version.
+	isOptional bool
 }
 
 // findLoss returns 0 unless the partition holds payments for a loss of its own history. isKnown is true if that
@@ -75,13 +78,18 @@ func (g *Gate) findPendingSearch() (_ *lostDeployments, isAwaited bool) {
 	if sinceUnixNanos == 0 {
 		return nil, false
 	}
-	if epochID := g.GetMachine().GetLineage().GetEpoch(); g.lost == nil || g.lost.epochID != epochID || g.lost.sinceUnixNanos > sinceUnixNanos {
+	if epochID := g.GetMachine().GetLineage().GetEpoch(); g.lost == nil || g.lost.epochID != epochID {
 		g.lost = &lostDeployments{epochID: epochID, sinceUnixNanos: sinceUnixNanos, followsComparison: !g.ColdStart.MayArchiveEpoch()}
+	} else if previous := g.lost; previous.sinceUnixNanos > sinceUnixNanos {
+		g.lost = &lostDeployments{
+			epochID: epochID, sinceUnixNanos: sinceUnixNanos, followsComparison: !g.ColdStart.MayArchiveEpoch(), bars: slices.Clone(previous.bars),
+			isOptional: (previous.isRead || previous.isOptional) && !g.hasBarringStagedVersion() && g.GetMachine().Err() == nil,
+		}
 	}
 	if g.lost.isRead && !g.lost.hasFailed {
 		return nil, false
 	}
-	return g.lost, !g.lost.isRead && (isKnown || g.lost.followsComparison)
+	return g.lost, !g.lost.isRead && !g.lost.isOptional && (isKnown || g.lost.followsComparison)
 }
 
 // GetUncheckedReason is empty unless this replica leads and must first learn which deployments are lost.
@@ -96,12 +104,8 @@ func (g *Gate) GetUncheckedReason() string {
 // A staged version that bars the active one was never activated here, but another partition may have done so before that end.
 // The search then covers the whole epoch. An earlier epoch's deployments are those of an earlier loss, which has had its own hold.
 func (g *Gate) findSearchStart(endUnixNanos int64) int64 {
-	startUnixNanos, table := endUnixNanos-int64(lossStartMargin), g.GetMachine().GetModules()
-	isBarring := func(staged *wire.ModuleVersion) bool {
-		active := table.GetActiveVersion(staged.Manifest.Module)
-		return active != nil && len(staged.Manifest.Required) > 0 && schema.CheckFallback([]*wire.ModuleVersion{staged}, active.Manifest) != nil
-	}
-	if slices.ContainsFunc(table.ListStagedVersions(), isBarring) {
+	startUnixNanos := endUnixNanos - int64(lossStartMargin)
+	if g.hasBarringStagedVersion() {
 		for _, epoch := range slices.Backward(g.GetMachine().GetLineage().ListEpochs()) {
 			if epoch.UnixNanos <= endUnixNanos {
 				return min(epoch.UnixNanos, startUnixNanos)
@@ -109,6 +113,15 @@ func (g *Gate) findSearchStart(endUnixNanos int64) int64 {
 		}
 	}
 	return startUnixNanos
+}
+
+// hasBarringStagedVersion reports whether an active version lacks a name in a staged one's Module.Required. Check the machine's Err afterwards.
+func (g *Gate) hasBarringStagedVersion() bool {
+	table := g.GetMachine().GetModules()
+	return slices.ContainsFunc(table.ListStagedVersions(), func(staged *wire.ModuleVersion) bool {
+		active := table.GetActiveVersion(staged.Manifest.Module)
+		return active != nil && len(staged.Manifest.Required) > 0 && schema.CheckFallback([]*wire.ModuleVersion{staged}, active.Manifest) != nil
+	})
 }
 
 func (g *Gate) readLostDeployments(lost *lostDeployments) {
