@@ -17,6 +17,14 @@ The stub now reads neighbouring bodies together. **Part of the gain is thus the 
 **At full size.** One more run on 32 cores, at `dbca059e`, held for 29.8 s, with at most 1,408 MiB a node, and its backlog of 822,646 payouts then drained in 69 s. **That does not show the target met.** The machine's processors waited
 2,116 s for their host, against 10 s in the first run, and the hold gained only 27,781 intents a second, so the cluster took less than the offered load.
 
+Three more runs at `4b6160ad` alternated with `3cee434d`, whose hold had not ended after 60 s in any of its three. The intents count those that the load caught up on after the restart.
+
+| Hold, s | Intents a second during it | Processors' wait for the host, s | Largest node, MiB |
+|---|---|---|---|
+| 28.1 | 58,868 | 25 | 1,497 |
+| 29.4 | 38,628 | 490 | 1,399 |
+| 33.1 | 34,390 | 692 | 1,480 |
+
 **Rejected.** Reading the first minute while the last calls expire needs two periods, whose overlap would look like repeated payments.
 
 **Tests.** `TestPagesAreFetchedWhileEarlierOnesAreStored` in `internal/protocol/matching` fails without the fix. `TestPrefetchingNeitherSkipsNorRepeatsAPage` covers wrong guesses and failures.
