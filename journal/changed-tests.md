@@ -1236,4 +1236,9 @@ The tests were never released. A second model has read the diff, and restored th
 | Change | Reason |
 |---|---|
 | `newKeptDependentCluster` calls the new `keepDependent` | The tests of protocol 4 share those steps. A second model has read it: the steps and both assertions are the same. |
-| `TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation` also runs under protocol 4 | It shares its entry with [an expected failure](bugs/old_speculation_does_not_replay.md). Its assertions are the same, and it still fails without the fix. No second model has read that. |
+| `TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation` also runs under protocol 4 | It shares its entry with [an expected failure](bugs/old_speculation_does_not_replay.md). Its assertions are the same, and it still fails without the fix. A second model has read that. |
+
+## Shared set-ups of the last expected failures
+
+A model that wrote none of these has read their diff. Each moves a test's steps into a helper, with the same assertions: `offerReads`, `recordActivationOfPeer`, `acceptLossOfCommand` and `applyNextEntry`.
+The restore tests had been changed to wait for a repeated search of lost deployments. [The system was wrong there](bugs/repeated_search_stops_commands.md), and they are as before.
