@@ -12,6 +12,6 @@ It goes no further back, because a deployment whose loss an operator has acknowl
 
 **Cost.** Each search decodes the partition's staged manifests.
 
-**Not covered.** A partition that had a cold start between the other's activation and the loss, and still had not activated the version, [waits for the manual hold](cold_start_hides_staged_deployment.md) as before.
+**Replaced.** That limit missed a partition with a cold start between the other's activation and the loss, so [a later fix](cold_start_hides_staged_deployment.md) removed it.
 
 **Test.** `TestRecordBeforeTheEndOfTheKeptHistoryBarsUntilItsLossIsAcknowledged` in `internal/protocol/partition` fails without the fix. On real processes, partition 1 then gave no receipt.

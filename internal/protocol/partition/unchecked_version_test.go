@@ -277,10 +277,43 @@ func TestRecordBeforeTheEndOfTheKeptHistoryBarsUntilItsLossIsAcknowledged(t *tes
 	c.acceptLossOfCommand(2)
 	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
 	c.releaseManualHold()
+	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
+}
+
+// The partition cannot tell this cold start from one in which a peer has lost the activation.
+func TestStagedVersionBarsDuringEachLaterHoldUntilADeployment(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.recordActivationOfPeer()
+	c.acceptLossOfCommand(2)
+	c.releaseManualHold()
+	c.group.beginEpoch(3)
+	c.RunFor(3 * time.Second)
+	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
+	c.RunFor(time.Minute)
+	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
+
+	_, activation := createChangedDeployment(t, requireNotesTable)
+	require.Zero(t, c.call(activation).Code)
+	c.waitUntilStable()
+	c.group.beginEpoch(4)
+	c.RunFor(3 * time.Second)
+	require.True(t, c.group.getLeader().IsHoldingPayments())
+	c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
+}
+
+func TestStagedVersionRevivesNoBarOfAnotherVersion(t *testing.T) {
+	c, _, _ := loseRequiringDeployment(t)
+	c.releaseManualHold()
+	stage, _ := createChangedDeployment(t, func(manifest *wire.Manifest) {
+		requireNotesTable(manifest)
+		manifest.EntityTypes[0].Tables = append(manifest.EntityTypes[0].Tables, &wire.Table{Name: "drafts"})
+	})
+	require.Zero(t, c.call(stage).Code)
+	c.waitUntilStable()
 	c.group.beginEpoch(3)
 	c.RunFor(3 * time.Second)
 	require.True(t, c.group.getLeader().IsHoldingPayments())
-	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
+	c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
 }
 
 func TestRecordBeforeAnEarlierColdStartBarsAStagingPartition(t *testing.T) {
@@ -290,12 +323,7 @@ func TestRecordBeforeAnEarlierColdStartBarsAStagingPartition(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.False(t, c.group.getLeader().IsHoldingPayments())
 	c.acceptLossOfCommand(3)
-	knownbug.ExpectFailure(t, "cold_start_hides_staged_deployment", func() error {
-		if c.call(c.newCommand("add:a/1:a", "a/1")).Receipt != nil {
-			return errors.New("the barred version has committed a command")
-		}
-		return nil
-	})
+	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "Module.Required")
 }
 
 // spreadEarlierStart logs the manual hold of a partition whose kept history has ended at sinceUnixNanos.

@@ -3,7 +3,7 @@ package versiongate
 // A restore or an accepted loss can discard a deployment whose Module.Required bars the version that is active again.
 // Every partition has logged that deployment itself, so each replica reads it from the partition's own discarded entries,
 // and from the record that the first partition to archive it has written.
-// The bar ends with a version that has the names, or with the payment hold, whose release needs an operator's decision.
+// The bar ends with a version that has the names, or with the payment hold, whose release needs an operator's decision after a loss.
 
 import (
 	"cmp"
@@ -83,7 +83,7 @@ func (g *Gate) findPendingSearch() (_ *lostDeployments, isAwaited bool) {
 	} else if previous := g.lost; previous.sinceUnixNanos > sinceUnixNanos {
 		g.lost = &lostDeployments{
 			epochID: epochID, sinceUnixNanos: sinceUnixNanos, followsComparison: !g.ColdStart.MayArchiveEpoch(), bars: slices.Clone(previous.bars),
-			isOptional: (previous.isRead || previous.isOptional) && !g.hasBarringStagedVersion() && g.GetMachine().Err() == nil,
+			isOptional: (previous.isRead || previous.isOptional) && len(g.listBarringStagedHashes()) == 0 && g.GetMachine().Err() == nil,
 		}
 	}
 	if g.lost.isRead && !g.lost.hasFailed {
@@ -100,40 +100,38 @@ func (g *Gate) GetUncheckedReason() string {
 	return ""
 }
 
-// findSearchStart returns the earliest time of a deployment that counts if the kept history ends at endUnixNanos.
-// A staged version that bars the active one was never activated here, but another partition may have done so before that end.
-// The search then covers the whole epoch. An earlier epoch's deployments are those of an earlier loss, which has had its own hold.
-func (g *Gate) findSearchStart(endUnixNanos int64) int64 {
-	startUnixNanos := endUnixNanos - int64(lossStartMargin)
-	if g.hasBarringStagedVersion() {
-		for _, epoch := range slices.Backward(g.GetMachine().GetLineage().ListEpochs()) {
-			if epoch.UnixNanos <= endUnixNanos {
-				return min(epoch.UnixNanos, startUnixNanos)
-			}
+// listBarringStagedHashes returns the hexadecimal code hash of each staged version whose Module.Required has a name
+// that the active version lacks. Check the machine's Err afterwards.
+func (g *Gate) listBarringStagedHashes() (codeHashes []string) {
+	table := g.GetMachine().GetModules()
+	for _, staged := range table.ListStagedVersions() {
+		active := table.GetActiveVersion(staged.Manifest.Module)
+		if active != nil && len(staged.Manifest.Required) > 0 && schema.CheckFallback([]*wire.ModuleVersion{staged}, active.Manifest) != nil {
+			codeHashes = append(codeHashes, hex.EncodeToString(staged.CodeHash))
 		}
 	}
-	return startUnixNanos
-}
-
-// hasBarringStagedVersion reports whether an active version lacks a name in a staged one's Module.Required. Check the machine's Err afterwards.
-func (g *Gate) hasBarringStagedVersion() bool {
-	table := g.GetMachine().GetModules()
-	return slices.ContainsFunc(table.ListStagedVersions(), func(staged *wire.ModuleVersion) bool {
-		active := table.GetActiveVersion(staged.Manifest.Module)
-		return active != nil && len(staged.Manifest.Required) > 0 && schema.CheckFallback([]*wire.ModuleVersion{staged}, active.Manifest) != nil
-	})
+	return codeHashes
 }
 
 func (g *Gate) readLostDeployments(lost *lostDeployments) {
 	end, err := ledger.ReadEnd(g.ID, g.GetMachine())
-	startUnixNanos := g.findSearchStart(lost.sinceUnixNanos)
+	lossStartUnixNanos, stagedHashes := lost.sinceUnixNanos-int64(lossStartMargin), g.listBarringStagedHashes()
 	if !g.CheckRead(cmp.Or(err, g.GetMachine().Err())) {
 		return
+	}
+	// A staged version that bars the active one was never activated here, but another partition may have done so at any time.
+	// This partition cannot tell whether an operator has acknowledged that loss, so each of its holds has the bar.
+	startUnixNanos := lossStartUnixNanos
+	if len(stagedHashes) > 0 {
+		startUnixNanos = 0
 	}
 	lost.isReading = true
 	isEarly := !g.ColdStart.MayArchiveEpoch()
 	g.Archive.RunTask(readTimeout, func(ctx context.Context) {
 		deployments, err := g.Archive.Client.ListLostDeployments(ctx, end, startUnixNanos)
+		deployments = slices.DeleteFunc(deployments, func(deployment ledger.LostDecision) bool {
+			return len(stagedHashes) > 0 && deployment.Time.UnixNano() < lossStartUnixNanos && !slices.Contains(stagedHashes, deployment.Target)
+		})
 		g.Loop.Post(func() {
 			// The comparison reports and awaits a faulty archive. A failure beside it must not count toward maxUnreadableCount.
 			if err != nil && isEarly {
@@ -192,7 +190,8 @@ func checkBars(bars []ledger.LostDecision, active *modules.Version) error {
 		}
 		if name := schema.FindMissingName(bar.Required, active.Manifest); name != "" {
 			return fmt.Errorf("the active version of module %s lacks %q, which the lost deployment of %.12s lists in Module.Required; "+
-				"deploy that again, or acknowledge its loss and run 'quorate effects release'", bar.Module, name, bar.Target)
+				"deploy that again, or await the end of the payment hold: if that is manual, acknowledge the loss and run 'quorate effects release'",
+				bar.Module, name, bar.Target)
 		}
 	}
 	return nil
