@@ -7,7 +7,7 @@ Each run used real processes of eb121b78, with one node, and no load or fault bu
 
 | Lead | What happened | Verdict |
 |---|---|---|
-| `--until` without any gateway | The cut omitted `jobs cancel`. The restore announced a hold, but the job ran and changed its row, in both runs. With a gateway it waited, and `effects lost` listed the cancellation. No money can move, since a module with an effect cannot be deployed there. | Open: [`cancelled_job_runs_without_gateway`](bugs/cancelled_job_runs_without_gateway.md) |
+| `--until` without any gateway | The cut omitted `jobs cancel`. The restore announced a hold, but the job ran and changed its row, in both runs. With a gateway it waited, and `effects lost` listed the cancellation. No money can move, since a module with an effect cannot be deployed there. | Fixed: [`cancelled_job_runs_without_gateway`](bugs/cancelled_job_runs_without_gateway.md) |
 | `fetchProof` reads the archive before it authorizes the leaf | One tenant's requests made another's old proofs `overloaded`. The leaf names the caller, so it must be read first; the missing share is the cause. A foreign leaf was never returned. | Open: [`tenant_fills_archive_reads`](bugs/tenant_fills_archive_reads.md) |
 | A restore between a version's staging and its activation | The catalog had the version as inactive, and the activation was an open lost decision. Commands were refused. Its `Module.Required` barred the rollback, and a new version without its field was told to list that in `Module.Dropped`. Deploying it again resumed the commands. A cut before the staging barred commands too, but no deployment. | Confirmed, and it errs towards refusing. An expiry handler was not tried. |
 | A rehearsal with a well-formed empty listing | Each of the archive's listed prefixes was answered as empty in turn. Only a partition's list of epochs made the rehearsal end early with exit code 0, at 6 of 8 leaves; it reported a larger `max_loss_seconds`. The node of a restore from that listing exited with `the restore is stale`. | Confirmed, outside the fault model: the archive lists what it has confirmed. Nothing was lost. |

@@ -10,6 +10,8 @@ const (
 	ConfirmedStatements Rule = Fifth
 	// LoggedJobCancellations names in the log each job that a handler has cancelled, so that its loss is reported.
 	LoggedJobCancellations Rule = Fifth
+	// HoldsWithoutGateway holds the jobs of a cluster without a gateway that a restore to an earlier cut has created at this protocol.
+	HoldsWithoutGateway Rule = Fifth
 	// KeptResendNotes lets a resend without a note keep the note of an earlier one.
 	KeptResendNotes Rule = Fifth
 	// CountedReturns counts the returns of applied payments apart from the others.

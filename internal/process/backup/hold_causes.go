@@ -23,7 +23,11 @@ func (b *cutBuilder) listHoldCauses(ctx context.Context, gateways []config.Gatew
 			_, releasedTime := config.SplitClusterID(state.GetReleasedClusterId())
 			return releasedTime >= restoreTime
 		}
-		if slices.ContainsFunc(partitions, func(p *restoredPartition) bool { return !p.hasRelease(gateways, isOfLaterCluster) }) {
+		heldGateways := gateways
+		if len(gateways) == 0 && slices.Contains(earlierCauses, config.HoldCauseEarlierCut) {
+			heldGateways, earlierCauses = []config.Gateway{{Name: config.PlaceholderGateway}}, []config.HoldCause{config.HoldCauseEarlierCut}
+		}
+		if slices.ContainsFunc(partitions, func(p *restoredPartition) bool { return !p.hasRelease(heldGateways, isOfLaterCluster) }) {
 			causes = append(causes, earlierCauses...)
 		}
 	}

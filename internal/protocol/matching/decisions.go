@@ -78,7 +78,7 @@ func (p *pass) isRecorderOf(decision *ledger.LostDecision) bool {
 	if mayBarVersion(decision) || decision.Action == actionUnreadable {
 		return true
 	}
-	gateways := p.ClusterConfig.Gateways
+	gateways := p.ClusterConfig.ListMatchedGateways()
 	index := slices.IndexFunc(gateways, func(gateway config.Gateway) bool { return gateway.Name == decision.Gateway })
 	return gateways[max(index, 0)].Name == p.gateway.Name
 }

@@ -31,7 +31,7 @@ func (p *pass) beginManualHolds(done func(error)) { p.spreadManualHold(false, do
 
 // spreadManualHold logs the hold in each outbox that lacks part of it. Unless hasNewLostPayment, it omits those that an operator has released.
 func (p *pass) spreadManualHold(hasNewLostPayment bool, done func(error)) {
-	gateways, hasChanged, sinceUnixNanos := p.ClusterConfig.Gateways, false, p.getLossStart()
+	gateways, hasChanged, sinceUnixNanos := p.ClusterConfig.ListMatchedGateways(), false, p.getLossStart()
 	hasOtherScope, requestTimeoutNanos := p.summarizeLostSettings()
 	p.runForEach(len(p.holds)*len(gateways), func(index int, done func(error)) {
 		partition, gateway := index/len(gateways), gateways[index%len(gateways)].Name

@@ -76,9 +76,10 @@ type Matcher struct {
 // New returns a Matcher that does nothing until Start.
 func New(configuration Config) *Matcher {
 	m := &Matcher{config: configuration}
-	for index := range configuration.ClusterConfig.Gateways {
+	gateways := configuration.ClusterConfig.ListMatchedGateways()
+	for index := range gateways {
 		m.gateways = append(m.gateways, &gatewayMatcher{
-			Config: configuration, gateway: &configuration.ClusterConfig.Gateways[index], rejectionByKey: map[string]rejection{},
+			Config: configuration, gateway: &gateways[index], rejectionByKey: map[string]rejection{},
 		})
 	}
 	return m

@@ -70,6 +70,10 @@ func (p *pass) run(done func(error)) {
 
 func (p *pass) selectSteps() []step {
 	switch stage := p.getStage(); {
+	case p.ClusterConfig.HasPlaceholderGateway() && len(p.causes) == 0:
+		return []step{p.confirmEpochs, p.releaseHolds}
+	case p.ClusterConfig.HasPlaceholderGateway() && stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING:
+		return []step{p.readLostDecisions, p.beginManualHolds, p.recordDecisions, p.confirmEpochs, p.finishComparison}
 	case len(p.causes) == 0 && p.supplied == nil && (!p.hasOwnLoss() || slices.Equal(p.attestedEpochs, p.epochs)):
 		return []step{p.requireOwnStatement, p.requireExpiredCalls, p.confirmEpochs, p.releaseHolds}
 	case len(p.causes) == 0:
@@ -130,7 +134,9 @@ func (p *pass) requireCheckedArchive(done func(error)) {
 }
 
 func (p *pass) readStatuses(done func(error)) {
-	p.scope = p.Client.GetScope(p.gateway)
+	if !p.ClusterConfig.HasPlaceholderGateway() {
+		p.scope = p.Client.GetScope(p.gateway)
+	}
 	count := p.ClusterConfig.Placement.PartitionCount
 	p.epochs, p.holds, p.outboxes = make([]uint64, count), make([]*wire.PaymentHold, count), make([][]*wire.OutboxState, count)
 	p.activeCodeHashes, p.expiries = make([]map[string][]byte, count), make([][]*wire.ExpiryStatus, count)

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,8 +9,9 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // newJobCluster has four rows, and a job that pays for one each second. It has no Matcher.
@@ -86,14 +86,18 @@ func TestLostCancellationStopsTheJobWithoutAGateway(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_OK, c.sendOperation(cancel).Code)
 	c.RunFor(5 * time.Second)
 	require.EqualValues(t, 1, c.getJob().Run.Counts.VisitedCount)
+	c.config.HoldCauses, c.config.ProtocolVersion = []config.HoldCause{config.HoldCauseEarlierCut}, version.Supported.Newest
 	c.loseHistory(entryCount)
+	require.EqualValues(t, 1, c.getJob().Run.Counts.VisitedCount)
 
-	knownbug.ExpectFailure(t, "cancelled_job_runs_without_gateway", func() error {
-		if visitedCount := c.getJob().Run.Counts.VisitedCount; visitedCount != 1 {
-			return fmt.Errorf("VisitedCount is %d after the loss of the cancellation, expected 1", visitedCount)
-		}
-		return nil
-	})
+	c.startMatcher()
+	c.RunFor(time.Minute)
+	require.NoError(t, c.callMatcher(config.PlaceholderGateway, (*matching.Matcher).ReleaseManualHold))
+	c.RunFor(time.Minute)
+	lost := c.listLostPayments(config.PlaceholderGateway)
+	require.Len(t, lost, 1)
+	require.Contains(t, lost[0].Detail, "quorate jobs pause")
+	require.EqualValues(t, 1, c.getJob().Run.Counts.VisitedCount)
 }
 
 func TestLostResumptionOfAJobKeepsTheHold(t *testing.T) {

@@ -33,6 +33,8 @@ func (d *Driver) refuseUnconfiguredGateway(r *request.Request) bool {
 	switch action := operation.Action; {
 	case action == wire.EffectAction_EFFECT_ACTION_PAUSE || action == wire.EffectAction_EFFECT_ACTION_RESUME:
 		isRefused = !d.KnowsGateway(operation.Gateway)
+	case action == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && operation.Gateway == config.PlaceholderGateway:
+		isRefused = d.findOutbox(operation.Gateway) == nil
 	case policy.GetOperatorDecision(action).IsStable:
 		// The not_found of a resolution confirms any earlier one, so only a stable entry may give it.
 		code = wire.Code_CODE_INVALID_REQUEST

@@ -52,7 +52,7 @@ func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
 		}
 		holds = append(holds, &wire.PaymentHold{
 			Gateway: gateway.Name, SinceUnixNanos: loss.SinceUnixNanos,
-			NeedsStatement: loss.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING &&
+			NeedsStatement: loss.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING && gateway.Name != config.PlaceholderGateway &&
 				(gateway.ListURL == "" || len(loss.StatementDigest) > 0 || loss.ManualHold.GetHasOtherScope()),
 			StatementSinceUnixNanos: max(loss.SinceUnixNanos-int64(matching.ClockMargin), 1), StatementUntilUnixNanos: until,
 			PeerFenceUnixNanos: loss.PeerFenceUnixNanos, IsForPeer: loss.IsOfPeer,
@@ -65,9 +65,9 @@ func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
 // listHoldableGateways adds to the configured gateways each other one that has a logged manual hold,
 // with only its name. Another node's config has it, and its lost payments may still be unknown.
 func (h *Holds) listHoldableGateways() []config.Gateway {
-	gateways := h.Cluster.Gateways
+	gateways := h.Cluster.ListMatchedGateways()
 	for _, outbox := range h.GetMachine().GetOutboxes().ListOutboxes() {
-		if outbox.Matching.GetManualHold() != nil && !h.isConfigured(outbox.Gateway) {
+		if outbox.Matching.GetManualHold() != nil && !h.isConfigured(outbox.Gateway) && outbox.Gateway != config.PlaceholderGateway {
 			gateways = append(slices.Clip(gateways), config.Gateway{Name: outbox.Gateway})
 		}
 	}
@@ -75,7 +75,7 @@ func (h *Holds) listHoldableGateways() []config.Gateway {
 }
 
 func (h *Holds) isConfigured(name string) bool {
-	return slices.ContainsFunc(h.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
+	return slices.ContainsFunc(h.Cluster.ListMatchedGateways(), func(gateway config.Gateway) bool { return gateway.Name == name })
 }
 
 // supersededStopTime is what can remain of the old cluster's archive lease when a restored replica starts.
@@ -118,7 +118,7 @@ func (h *Holds) CompleteHolds(outboxes []*wire.OutboxState, getStableOutbox func
 			hold.Causes = h.listHoldCauses(loss)
 		}
 		hold.CanSaveListing = h.HasRule(version.StoredListings)
-		if slices.Contains(hold.Causes, string(config.HoldCauseUnreadableHistory)) {
+		if slices.Contains(hold.Causes, string(config.HoldCauseUnreadableHistory)) && hold.Gateway != config.PlaceholderGateway {
 			hold.NeedsStatement = hold.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING
 		}
 		if len(hold.Causes) > 0 {
