@@ -10,7 +10,7 @@ The second takes commands under the barred version until the manual hold brings 
 **Fix.** If a staged version bars the active one, the search has no lower bound. Of the deployments before the partition's own loss, it keeps only those of such staged versions. Nothing that is logged or stored changes.
 
 **Cost.** The partition cannot tell an acknowledged loss from a new one. If an operator has acknowledged the loss of an activation whose staging is kept, the module's commands are refused during the hold of each later cold start.
-That ends with the hold, and for good with a version that has or drops the names. While such a version is staged, the search also reads the discarded segments of all earlier losses, and commands wait for it.
+That ends with the hold (after 6 s in one run on real processes), and for good with a version that has or drops the names. While such a version is staged, the search also reads the discarded segments of all earlier losses, and commands wait for it.
 
 **Not built.**
 - The time of the last manual release as the lower bound. It needs a new replicated field, and still misses an activation that precedes an unrelated manual release and is lost afterwards.
