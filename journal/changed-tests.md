@@ -1243,10 +1243,8 @@ The tests were never released. A second model has read the diff, and restored th
 A model that wrote none of these has read their diff. Each moves a test's steps into a helper, with the same assertions: `offerReads`, `recordActivationOfPeer`, `acceptLossOfCommand` and `applyNextEntry`.
 The restore tests had been changed to wait for a repeated search of lost deployments. [The system was wrong there](bugs/repeated_search_stops_commands.md), and they are as before.
 
-| `TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation` also runs under protocol 4 | It shares its entry with [an expected failure](bugs/old_speculation_does_not_replay.md). Its assertions are the same, and it still fails without the fix. No second model has read that. |
-
 ## The bar of a staged version
 
 | Change | Reason |
 |---|---|
-| `TestRecordBeforeTheEndOfTheKeptHistoryBarsUntilItsLossIsAcknowledged` requires a receipt after the release, and no longer during the hold of the next cold start | That is the [cost of a fix](bugs/cold_start_hides_staged_deployment.md), so the test is weaker. `TestStagedVersionBarsDuringEachLaterHoldUntilADeployment` requires the refusal, and receipts after the hold and after a deployment. No second model has read that. |
+| `TestRecordBeforeTheEndOfTheKeptHistoryBarsUntilItsLossIsAcknowledged` requires a receipt after the release, and no longer during the hold of the next cold start | That is the [cost of a fix](bugs/cold_start_hides_staged_deployment.md), so the test is weaker. `TestStagedVersionBarsDuringEachLaterHoldUntilADeployment` requires the refusal, and receipts after the hold and after a deployment. A second model has read that: it is weaker by exactly that refusal, which replaces a wrong answer. |

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // newJobCluster has four rows, and a job that pays for one each second. It has no Matcher.
@@ -77,15 +79,34 @@ func TestLostCancellationKeepsTheHoldAndTheJobWaiting(t *testing.T) {
 	require.Equal(t, 1, c.countPayments())
 }
 
-func TestLostCancellationStopsTheJobWithoutAGateway(t *testing.T) {
-	c := newJobCluster(t)
+// cancelJobWithoutGateway cancels the job after one visit. entryCount is the length of the log before that.
+func cancelJobWithoutGateway(t *testing.T) (c matchedCluster, entryCount int) {
+	c = newJobCluster(t)
 	c.config.Gateways = nil
 	c.RunFor(800 * time.Millisecond)
-	entryCount := len(c.group.log)
+	entryCount = len(c.group.log)
 	cancel := &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, Key: "script/table/j/"}
 	require.Equal(t, wire.Code_CODE_OK, c.sendOperation(cancel).Code)
 	c.RunFor(5 * time.Second)
 	require.EqualValues(t, 1, c.getJob().Run.Counts.VisitedCount)
+	return c, entryCount
+}
+
+func TestCancellationThatIsLostWithTheArchiveStopsTheJobWithoutAGateway(t *testing.T) {
+	c, entryCount := cancelJobWithoutGateway(t)
+	c.config.HoldCauses, c.config.ProtocolVersion = []config.HoldCause{config.HoldCauseNewArchive}, version.Supported.Newest
+	c.loseHistory(entryCount)
+
+	knownbug.ExpectFailure(t, "cancelled_job_runs_without_gateway", func() error {
+		if visitedCount := c.getJob().Run.Counts.VisitedCount; visitedCount != 1 {
+			return fmt.Errorf("VisitedCount is %d after the loss of the cancellation, expected 1", visitedCount)
+		}
+		return nil
+	})
+}
+
+func TestLostCancellationStopsTheJobWithoutAGateway(t *testing.T) {
+	c, entryCount := cancelJobWithoutGateway(t)
 	c.config.HoldCauses, c.config.ProtocolVersion = []config.HoldCause{config.HoldCauseEarlierCut}, version.Supported.Newest
 	c.loseHistory(entryCount)
 	require.EqualValues(t, 1, c.getJob().Run.Counts.VisitedCount)
