@@ -1236,7 +1236,7 @@ The tests were never released. A second model has read the diff, and restored th
 | Change | Reason |
 |---|---|
 | `newKeptDependentCluster` calls the new `keepDependent` | The tests of protocol 4 share those steps. A second model has read it: the steps and both assertions are the same. |
-| `TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation` also runs under protocol 4 | It shares its entry with [an expected failure](bugs/old_speculation_does_not_replay.md). Its assertions are the same, and it still fails without the fix. A second model has read that. |
+| `TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation` also runs under protocol 4 | It shares its entry with [the tests of a replay](bugs/old_speculation_does_not_replay.md), and now compares the root after every entry. A second model has read both changes, and found it stricter. |
 
 ## Shared set-ups of the last expected failures
 

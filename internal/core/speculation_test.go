@@ -77,8 +77,8 @@ func TestParallelExecutionEqualsSerialOrder(t *testing.T) {
 type accessReportingLoader struct {
 	coretest.Loader
 	execution.Program
-	// hasFourthReleaseWorkers gives the readers the input that those workers did, which ran them before the writer.
-	hasFourthReleaseWorkers bool
+	// earlyReaderCount readers get the input that the fourth release's workers gave them, which ran them before the writer.
+	earlyReaderCount int
 }
 
 func (l accessReportingLoader) Load(hash execution.CodeHash, read func() (*wire.Artifact, error)) (execution.Program, error) {
@@ -88,16 +88,18 @@ func (l accessReportingLoader) Load(hash execution.CodeHash, read func() (*wire.
 }
 
 func (l accessReportingLoader) Invoke(invocation *execution.Invocation, host execution.Host) (execution.Outcome, error) {
-	if l.hasFourthReleaseWorkers && bytes.Contains(invocation.Request, []byte("get:@fees")) {
-		invocation.ReferenceAccess = execution.ReferenceAccessEmpty
+	for index := range l.earlyReaderCount {
+		if bytes.Contains(invocation.Request, fmt.Appendf(nil, "get:@fees:k%d", index)) {
+			invocation.ReferenceAccess = execution.ReferenceAccessEmpty
+		}
 	}
 	outcome, err := l.Program.Invoke(invocation, host)
 	outcome.Result = append(outcome.Result, byte(invocation.ReferenceAccess))
 	return outcome, err
 }
 
-// applyFirstReferenceChange applies an entry with a writer that declares a remote call, and two readers. replayLog returns a new replica's root.
-func applyFirstReferenceChange(t *testing.T, protocolVersion uint32) (replayLog func(runner.Workers, accessReportingLoader) []byte) {
+// applyFirstReferenceChange applies an entry with a writer that declares a remote call, and two readers.
+func applyFirstReferenceChange(t *testing.T, protocolVersion uint32) *testCluster {
 	c := newTestClusterAtVersion(t, protocolVersion, 0, 1)
 	c.placement.NamedGroups[schema.ReferenceEntityID] = 0
 	c.deployChanged("inner", 2, func(manifest *wire.Manifest) {
@@ -111,34 +113,65 @@ func applyFirstReferenceChange(t *testing.T, protocolVersion uint32) (replayLog 
 		manifest.Handlers[1].Calls = []*wire.CallDeclaration{{ImportName: "inner/run1", EntityCount: 1, Arguments: arguments}}
 	})
 	results := c.applyItems(0, makeCommandItem(c.newPublishCommand("put:@fees:k:1")),
-		makeCommandItem(c.newCommand("get:@fees:k", "a/1")), makeCommandItem(c.newCommand("get:@fees:k", "a/2")))
+		makeCommandItem(c.newCommand("get:@fees:k0", "a/1")), makeCommandItem(c.newCommand("get:@fees:k1", "a/2")))
 	require.NotZero(t, results[0].PendingAttempt)
+	return c
+}
 
-	return func(workers runner.Workers, loader accessReportingLoader) []byte {
-		replica := c.openMachine(0, kvtest.NewStore(), 0)
-		replica.runner.Workers, replica.runner.Loader = workers, loader
-		for _, entry := range c.partitions[0].log {
-			_, err := replica.Apply(entry)
-			require.NoError(t, err)
-		}
-		return replica.GetTree().GetRoot()
+// executeLog returns a new replica of partition 0, and its root after each entry.
+func executeLog(t *testing.T, c *testCluster, workers runner.Workers, loader accessReportingLoader) (store *kvtest.Store, roots [][]byte) {
+	store = kvtest.NewStore()
+	replica := c.openMachine(0, store, 0)
+	replica.runner.Workers, replica.runner.Loader = workers, loader
+	for _, entry := range c.partitions[0].log {
+		_, err := replica.Apply(entry)
+		require.NoError(t, err)
+		roots = append(roots, bytes.Clone(replica.GetTree().GetRoot()))
 	}
+	return store, roots
 }
 
 func TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation(t *testing.T) {
 	for _, protocolVersion := range []uint32{version.Fourth, version.Fifth} {
-		replayLog := applyFirstReferenceChange(t, protocolVersion)
-		require.Equal(t, replayLog(nil, accessReportingLoader{}), replayLog(goroutineWorkers(2), accessReportingLoader{}))
+		c := applyFirstReferenceChange(t, protocolVersion)
+		_, serialRoots := executeLog(t, c, nil, accessReportingLoader{})
+		_, parallelRoots := executeLog(t, c, goroutineWorkers(2), accessReportingLoader{})
+		require.Equal(t, serialRoots, parallelRoots)
 	}
 }
 
-func TestFirstReferenceChangeReplaysAsTheWorkersOfTheFourthReleaseRanIt(t *testing.T) {
-	replayLog := applyFirstReferenceChange(t, version.Fourth)
-	archivedRoot, replayedRoot := replayLog(nil, accessReportingLoader{hasFourthReleaseWorkers: true}), replayLog(nil, accessReportingLoader{})
-	knownbug.ExpectFailure(t, "old_speculation_does_not_replay", func() error {
-		if !bytes.Equal(archivedRoot, replayedRoot) {
-			return fmt.Errorf("the replay has the root %x, expected %x", replayedRoot, archivedRoot)
+// replayFirstReferenceChange replays the history of a replica that ran earlyReaderCount of the two readers before the writer.
+func replayFirstReferenceChange(t *testing.T, protocolVersion uint32, earlyReaderCount int) error {
+	c := applyFirstReferenceChange(t, protocolVersion)
+	c.applyItems(0, makeCommandItem(c.newCommand("get:@fees:later", "a/1")), makeCommandItem(c.newCommand("get:@fees:later", "a/2")))
+	archivedStore, archivedRoots := executeLog(t, c, nil, accessReportingLoader{earlyReaderCount: earlyReaderCount})
+	store := kvtest.NewStore()
+	replica := c.openMachine(0, store, 0)
+	replica.runner.Loader = accessReportingLoader{}
+	for index, entry := range c.partitions[0].log {
+		_, err := ApplyRecorded(replica, entry, func(executed *Machine) error {
+			if root := executed.GetTree().GetRoot(); !bytes.Equal(root, archivedRoots[index]) {
+				return fmt.Errorf("the replay has the root %x, expected %x", root, archivedRoots[index])
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		return nil
-	})
+		require.False(t, replica.runner.UsesOldSpeculation)
+	}
+	require.Equal(t, readPairs(archivedStore, 0, 0xFF), readPairs(store, 0, 0xFF))
+	return nil
+}
+
+func TestFirstReferenceChangeReplaysAsTheFourthReleaseRanIt(t *testing.T) {
+	require.NoError(t, replayFirstReferenceChange(t, version.Fourth, 0), "without workers")
+	require.NoError(t, replayFirstReferenceChange(t, version.Fourth, 2), "with workers")
+	require.NoError(t, replayFirstReferenceChange(t, version.Fifth, 0))
+	require.ErrorContains(t, replayFirstReferenceChange(t, version.Fifth, 2), "the replay has the root")
+}
+
+func TestFirstReferenceChangeReplaysAfterTheOldWorkersStoppedEarly(t *testing.T) {
+	err := replayFirstReferenceChange(t, version.Fourth, 1)
+	knownbug.ExpectFailure(t, "stopped_speculation_does_not_replay", func() error { return err })
 }

@@ -1,6 +1,6 @@
 # An entry that the fourth release's workers ran past a reference writer does not replay
 
-Open. `old_speculation_does_not_replay`. **Found by** a model tester, on real processes, while trying the fix of [`speculation_passes_reference_writer`](speculation_passes_reference_writer.md).
+Fixed as it showed. A narrower case is open as `stopped_speculation_does_not_replay`. **Found by** a model tester, on real processes, while trying the fix of [`speculation_passes_reference_writer`](speculation_passes_reference_writer.md).
 
 **How it showed.** Three nodes had `GOMAXPROCS` 2, 6 and 8, so two had workers. One entry of a busy partition had the first reference change, by a handler that declares a remote call, and commands that each read the table 9,000 times.
 The two with workers agreed on a result, and the third diverged and was rebuilt. `audit replay` then failed at that entry, and so did the restore of an earlier backup, with the fourth release's binary and with this one.
@@ -8,7 +8,18 @@ A backup from after the upgrade restored. That was 10 of 15 trials with the four
 
 **Cause.** Workers ran the readers with `ReferenceAccessEmpty`, which costs less fuel, so the throttle and the entry's budget admitted other commands. A replay runs them in order.
 
-**Why it stays.** Whether a replica uses workers depends on its timing, and the entry does not record it. The same entry can thus have either result in an archive, and no rule of protocol 4 can give both.
-A replay could try the second result after a mismatch. That was not built: it needs a rollback in every reader of the archive, for at most one entry of a cluster, and a handler whose declaration the manual forbids.
+Whether a replica uses workers depends on its timing, and the entry does not record it, so no rule of protocol 4 can give both results.
 
-**Test.** `TestFirstReferenceChangeReplaysAsTheWorkersOfTheFourthReleaseRanIt` in `internal/core` is the expected failure. Its loader gives the readers the input that those workers did.
+**Fix.** `core.ApplyRecorded` serves `audit replay` and a restore. Before protocol 5, and until the partition's first reference change, it first runs an entry that has a reference writer on a scratch store.
+Only if that serial trial differs from the record, and a trial with the old speculation equals it, is the entry applied with the old speculation. Nothing needs a rollback, and the real result is compared as before.
+In eight trials on real processes, the build without the fix failed to replay seven histories of the fourth release. With it, all eight replayed, and the earlier backups of those seven restored.
+
+**Cost.** One or two more executions of such an entry, each with an `Open` of the machine. A replay with a candidate module does not compare the commands whose speculation it takes.
+
+**What stays open.** Neither case has been seen on real processes.
+
+- A long run or a spent budget stops all workers, each at a command that depends on timing. The replay tries only the order of one worker. A search over the other subsets was not built.
+- Both executions can have the same leaves and another fuel debt. The replay then takes the serial one, and can differ at a later entry that the debt throttles. No test shows this case.
+
+**Tests.** In `internal/core`, `TestFirstReferenceChangeReplaysAsTheFourthReleaseRanIt` fails without the second trial. Its loader gives the readers the input that those workers did.
+`TestFirstReferenceChangeReplaysAfterTheOldWorkersStoppedEarly` is the expected failure.

@@ -67,6 +67,9 @@ type Runner struct {
 	// entryMemory is set for a worker. It is the Memory of its Machine, which it uses under storeMutex.
 	entryMemory Memory
 
+	// UsesOldSpeculation repeats what the workers of the releases up to the fourth did. It is set only for one entry of a replay.
+	UsesOldSpeculation bool
+
 	speculator speculator
 	workspace  *Workspace
 

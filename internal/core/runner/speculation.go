@@ -33,6 +33,13 @@ type Workers interface {
 	RunWorkers(workerCount int, run func(workerIndex int))
 }
 
+// orderedWorkers lets the first worker take every chain, so that no timing affects which commands are speculated.
+type orderedWorkers struct{}
+
+func (orderedWorkers) GetWorkerCount(int) int { return 2 }
+
+func (orderedWorkers) RunWorkers(_ int, run func(workerIndex int)) { run(0) }
+
 // speculation is one early run of a handler.
 type speculation struct {
 	call *Call
@@ -69,10 +76,14 @@ type speculator struct {
 
 // SpeculateCommands executes commands, the first of which has firstIndex in the entry. It skips those that are not all local.
 func (r *Runner) SpeculateCommands(commands []Call, firstIndex int) {
-	if budget := &r.entry.Budget; r.Workers == nil || budget.IsSpent(state.WorkRequests) || budget.IsSpent(state.WorkSpeculation) {
+	workers := r.Workers
+	if r.UsesOldSpeculation {
+		workers = orderedWorkers{}
+	}
+	if budget := &r.entry.Budget; workers == nil || budget.IsSpent(state.WorkRequests) || budget.IsSpent(state.WorkSpeculation) {
 		return
 	}
-	workerCount := r.Workers.GetWorkerCount(len(commands))
+	workerCount := workers.GetWorkerCount(len(commands))
 	if workerCount < 2 {
 		return
 	}
@@ -83,7 +94,7 @@ func (r *Runner) SpeculateCommands(commands []Call, firstIndex int) {
 	r.prepareShadows(workerCount)
 	var takenCount atomic.Int64
 	var isStopped atomic.Bool
-	r.Workers.RunWorkers(workerCount, func(workerIndex int) {
+	workers.RunWorkers(workerCount, func(workerIndex int) {
 		defer r.speculator.shadows[workerIndex].releaseMemory()
 		for index := takenCount.Add(1) - 1; index < int64(len(chains)); index = takenCount.Add(1) - 1 {
 			r.speculator.shadows[workerIndex].runner.runChain(chains[index], state.GetRunTime(r.metadata), &isStopped)
@@ -98,7 +109,7 @@ func (r *Runner) planChains(commands []Call, firstIndex int) (chains []*speculat
 	for index := range commands {
 		resolved, planned := &commands[index], &speculations[index]
 		// A writer runs here even if it declares a remote entity. A refused call may have no handler.
-		if resolved.Handler != nil && resolved.IsReferenceWriter(r.metadata) {
+		if resolved.Handler != nil && resolved.IsReferenceWriter(r.metadata) && (resolved.IsAllLocal || !r.UsesOldSpeculation) {
 			break // It can change the state of the reference tables, which validation does not cover.
 		}
 		if !resolved.IsAllLocal {

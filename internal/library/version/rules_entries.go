@@ -13,3 +13,6 @@ const CallbacksAlwaysRun Rule = Fifth
 
 // CacheMissLimits ends a run after a number of modelled cache misses that does not grow with its input.
 const CacheMissLimits Rule = Fifth
+
+// OrderedReferenceWriters means that no replica has run a command ahead of a reference writer, so that an entry has one result.
+const OrderedReferenceWriters Rule = Fifth

@@ -28,31 +28,31 @@ func (d *Difference) Error() string {
 // Apply applies an archived entry to machine, which must be at the end of the
 // previous one. It returns a *Difference unless it yields the archived leaves and root.
 func Apply(machine *core.Machine, entry *ledger.Entry) (*state.Applied, error) {
-	tree := machine.GetTree()
-	begin := tree.GetSize()
-	applied, err := machine.Apply(entry.Entry)
-	if err != nil {
-		return nil, err
-	}
+	begin := machine.GetTree().GetSize()
+	return core.ApplyRecorded(machine, entry.Entry, func(executed *core.Machine) error { return compareLeaves(executed.GetTree(), begin, entry) })
+}
+
+// compareLeaves takes the tree after entry, and its size before.
+func compareLeaves(tree *audit.Tree, begin uint64, entry *ledger.Entry) (err error) {
 	var leaves [][]byte
 	if tree.GetSize() > begin {
 		if leaves, err = audit.SplitRun(tree.GetLastRun()); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	commonCount := min(len(leaves), len(entry.Leaves))
 	for index := range commonCount {
 		if !bytes.Equal(leaves[index], entry.Leaves[index]) {
-			return nil, &Difference{entry.Index, begin + uint64(index), describeLeafDifference(leaves[index], entry.Leaves[index])}
+			return &Difference{entry.Index, begin + uint64(index), describeLeafDifference(leaves[index], entry.Leaves[index])}
 		}
 	}
 	switch {
 	case tree.GetSize() != entry.TreeSize:
-		return nil, &Difference{entry.Index, begin + uint64(commonCount), fmt.Sprintf("tree size is %d, archived %d", tree.GetSize(), entry.TreeSize)}
+		return &Difference{entry.Index, begin + uint64(commonCount), fmt.Sprintf("tree size is %d, archived %d", tree.GetSize(), entry.TreeSize)}
 	case entry.AuditRoot != nil && !bytes.Equal(tree.GetRoot(), entry.AuditRoot):
-		return nil, &Difference{entry.Index, entry.TreeSize - 1, fmt.Sprintf("root is %x, archived %x", tree.GetRoot(), entry.AuditRoot)}
+		return &Difference{entry.Index, entry.TreeSize - 1, fmt.Sprintf("root is %x, archived %x", tree.GetRoot(), entry.AuditRoot)}
 	}
-	return applied, nil
+	return nil
 }
 
 func describeLeafDifference(replayedLeaf, archivedLeaf []byte) string {

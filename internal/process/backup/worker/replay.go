@@ -220,8 +220,8 @@ func (r *replay) applyEntry(entry *backup.HistoryEntry) (changedPeers []group.ID
 		if applied, err = archivereplay.Apply(r.machine, entry.Archived); err != nil {
 			err = fmt.Errorf("%w: %w", backup.ErrArchive, err)
 		}
-	} else if applied, err = r.machine.Apply(entry.Entry); err == nil {
-		err = checkRoot(r.machine, entry.Recorded)
+	} else {
+		applied, err = core.ApplyRecorded(r.machine, entry.Entry, func(executed *core.Machine) error { return checkRoot(executed, entry.Recorded) })
 	}
 	if err != nil {
 		return nil, err
