@@ -201,6 +201,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [earlier-measurements](earlier-measurements.md): Earlier measurements on one machine
 - [superseded-figures](superseded-figures.md): Figures of builds before the present one
 - [final-check](final-check.md): The last check of protocol 4
+- [final-check-5](final-check-5.md): The last check of protocol 5
 
 ## Verification
 

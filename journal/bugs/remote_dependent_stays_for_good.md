@@ -13,3 +13,5 @@ The dependent's partition cannot tell such a write from one for a new owner, whi
 [that was rejected](../checked-expiry.md#dependents) for hot payees. Keeping the row is the safe error.
 
 **Tests.** `TestDependentThatChangesWithItsOwnerDuringARoundExpires` in `internal/core`, and as an expected failure `TestDependentThatChangesAloneDuringARoundExpires`.
+
+The [last record](../final-check-5.md) met the open case once, when a visit wrote its owner's row unchanged.
