@@ -41,7 +41,7 @@ func getQualifiedName(expression ast.Expr) string {
 
 func isVersionComparison(left, right ast.Expr) bool {
 	literal, isLiteral := right.(*ast.BasicLit)
-	return slices.Contains([]string{"version.First", "version.Second", "version.Third", "version.Fourth", "version.Fifth"}, getQualifiedName(right)) ||
+	return slices.Contains([]string{"version.First", "version.Second", "version.Third", "version.Fourth", "version.Fifth", "version.Sixth"}, getQualifiedName(right)) ||
 		isLiteral && literal.Value != "0" && protocolVersionName.MatchString(getQualifiedName(left))
 }
 

@@ -21,6 +21,7 @@ const (
 	Third  = 3
 	Fourth = 4
 	Fifth  = 5
+	Sixth  = 6
 )
 
 // OldestPeer is the version that the build of every peer must implement, whichever version the cluster runs.
@@ -28,7 +29,7 @@ const (
 const OldestPeer = Third
 
 // supportedText is a string so that the upgrade test can link a build with another range.
-var supportedText = "1-5"
+var supportedText = "1-6"
 
 // Supported is the range of protocol versions that this build implements.
 var Supported = mustParseRange(supportedText)
