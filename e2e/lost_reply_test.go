@@ -14,7 +14,7 @@ import (
 )
 
 func TestNodeChangesUpgradeAndResolutionRunOnceAfterALostReply(t *testing.T) {
-	l := startPairLoad(t, localcluster.Options{PartitionCount: 2, NodeCount: 6, Executable: buildWithProtocolVersions(t, "1-6")})
+	l := startPairLoad(t, localcluster.Options{PartitionCount: 2, NodeCount: 6, Executable: buildWithProtocolVersions(t, "1-7")})
 	ctx, cluster, admin := t.Context(), l.cluster, l.cluster.Client
 	restartControlLeader := func() error { return restartControlLeader(ctx, cluster) }
 	getNodeState := func(index int) client.NodeState {
@@ -31,11 +31,11 @@ func TestNodeChangesUpgradeAndResolutionRunOnceAfterALostReply(t *testing.T) {
 	})
 	require.Equal(t, client.NodeActive, getNodeState(5))
 
-	runWithLostReply(t, cluster, func(lossy *client.Client) error { return lossy.RaiseProtocolVersion(ctx, 6) }, restartControlLeader)
+	runWithLostReply(t, cluster, func(lossy *client.Client) error { return lossy.RaiseProtocolVersion(ctx, 7) }, restartControlLeader)
 	for _, node := range cluster.Nodes {
 		waitUntil(t, func() error {
-			if process, err := admin.GetProcess(ctx, node.URL); err != nil || process.ProtocolVersion != 6 {
-				return errors.Join(err, errors.New(node.Name+" does not use protocol version 6"))
+			if process, err := admin.GetProcess(ctx, node.URL); err != nil || process.ProtocolVersion != 7 {
+				return errors.Join(err, errors.New(node.Name+" does not use protocol version 7"))
 			}
 			return nil
 		})

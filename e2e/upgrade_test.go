@@ -30,7 +30,7 @@ func buildWithProtocolVersions(t *testing.T, versions string) string {
 }
 
 func TestRollingUpgradeUnderLoadWithTLS(t *testing.T) {
-	nextBuild, laterBuild := buildWithProtocolVersions(t, "1-6"), buildWithProtocolVersions(t, "6-7")
+	nextBuild, laterBuild := buildWithProtocolVersions(t, "1-7"), buildWithProtocolVersions(t, "7-8")
 	installedPath := filepath.Join(t.TempDir(), "quorate")
 	install := func(build string) {
 		require.NoError(t, os.Symlink(build, installedPath+".new"))
@@ -74,29 +74,29 @@ func TestRollingUpgradeUnderLoadWithTLS(t *testing.T) {
 	require.NoError(t, cluster.WaitUntilServing(t.Context()))
 
 	// n2 and n3 still run the first build.
-	require.Contains(t, runClusterCommand(0, "finalize-upgrade").stdout, "stays at protocol version 5")
+	require.Contains(t, runClusterCommand(0, "finalize-upgrade").stdout, "stays at protocol version 6")
 	install(laterBuild)
-	require.Contains(t, runClusterCommand(1, "restart").stderr, "implements protocol versions 6-7, but the cluster runs 5")
+	require.Contains(t, runClusterCommand(1, "restart").stderr, "implements protocol versions 7-8, but the cluster runs 6")
 	install(nextBuild)
 	runClusterCommand(0, "restart")
-	require.Contains(t, runClusterCommand(0, "finalize-upgrade").stdout, "from 5 to 6")
+	require.Contains(t, runClusterCommand(0, "finalize-upgrade").stdout, "from 6 to 7")
 	for _, node := range cluster.Nodes {
 		waitUntil(t, func() error {
 			process, err := cluster.Client.GetProcess(t.Context(), node.URL)
-			if err == nil && process.ProtocolVersion != 6 {
+			if err == nil && process.ProtocolVersion != 7 {
 				return fmt.Errorf("%s runs protocol version %d", node.Name, process.ProtocolVersion)
 			}
 			return err
 		})
 	}
-	// This build reads only state whose entries have version 6.
+	// This build reads only state whose entries have version 7.
 	install(laterBuild)
 	runClusterCommand(0, "restart", "--node", "n2")
 
 	// The first build neither starts on the upgraded data, nor joins with an empty disk.
 	outdated := cluster.Nodes[4]
 	localcluster.KillNodes(outdated)
-	require.Contains(t, runCommand(t, 1, "node", "--config", outdated.ConfigPath).stderr, "the protocol version is 6, but this build implements 1-5")
+	require.Contains(t, runCommand(t, 1, "node", "--config", outdated.ConfigPath).stderr, "the protocol version is 7, but this build implements 1-6")
 	require.NoError(t, outdated.WipeData())
 	outdatedProcess := startInBackground(t, newCommand(t, "node", "--config", outdated.ConfigPath))
 	outdatedProcess.waitForOutput(t, "upgrade the older binary")
