@@ -2075,10 +2075,14 @@ type PartitionStatus struct {
 	// GroupPlacement.non_voter if the leader sees it running and current, or else 0.
 	CurrentNonVoter uint32 `protobuf:"varint,160,opt,name=current_non_voter,json=currentNonVoter,proto3" json:"current_non_voter,omitempty"`
 	// The unpaused runs of jobs that the active version of their module cannot continue.
-	BlockedJobRunCount uint32         `protobuf:"varint,241,opt,name=blocked_job_run_count,json=blockedJobRunCount,proto3" json:"blocked_job_run_count,omitempty"`
-	Indexes            []*IndexStatus `protobuf:"bytes,240,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	BlockedJobRunCount uint32 `protobuf:"varint,241,opt,name=blocked_job_run_count,json=blockedJobRunCount,proto3" json:"blocked_job_run_count,omitempty"`
+	// From protocol 6: the sum of this partition's parts of JobStatus.overdue_visit_count.
+	OverdueVisitCount uint64 `protobuf:"varint,242,opt,name=overdue_visit_count,json=overdueVisitCount,proto3" json:"overdue_visit_count,omitempty"`
+	// From protocol 6, on the owner of the jobs: JobOwnerState.paused_job_count.
+	PausedJobCount uint64         `protobuf:"varint,243,opt,name=paused_job_count,json=pausedJobCount,proto3" json:"paused_job_count,omitempty"`
+	Indexes        []*IndexStatus `protobuf:"bytes,240,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -2324,6 +2328,20 @@ func (x *PartitionStatus) GetCurrentNonVoter() uint32 {
 func (x *PartitionStatus) GetBlockedJobRunCount() uint32 {
 	if x != nil {
 		return x.BlockedJobRunCount
+	}
+	return 0
+}
+
+func (x *PartitionStatus) GetOverdueVisitCount() uint64 {
+	if x != nil {
+		return x.OverdueVisitCount
+	}
+	return 0
+}
+
+func (x *PartitionStatus) GetPausedJobCount() uint64 {
+	if x != nil {
+		return x.PausedJobCount
 	}
 	return 0
 }
@@ -3300,7 +3318,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x99\f\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xf5\f\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -3336,7 +3354,9 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x12awaited_partitions\x18\x8d\x01 \x03(\rR\x11awaitedPartitions\x125\n" +
 	"\bexpiries\x18\x96\x01 \x03(\v2\x18.quorate.v1.ExpiryStatusR\bexpiries\x12+\n" +
 	"\x11current_non_voter\x18\xa0\x01 \x01(\rR\x0fcurrentNonVoter\x122\n" +
-	"\x15blocked_job_run_count\x18\xf1\x01 \x01(\rR\x12blockedJobRunCount\x122\n" +
+	"\x15blocked_job_run_count\x18\xf1\x01 \x01(\rR\x12blockedJobRunCount\x12/\n" +
+	"\x13overdue_visit_count\x18\xf2\x01 \x01(\x04R\x11overdueVisitCount\x12)\n" +
+	"\x10paused_job_count\x18\xf3\x01 \x01(\x04R\x0epausedJobCount\x122\n" +
 	"\aindexes\x18\xf0\x01 \x03(\v2\x17.quorate.v1.IndexStatusR\aindexes\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

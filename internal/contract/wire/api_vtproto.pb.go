@@ -826,6 +826,8 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.FrontierLagNanos = m.FrontierLagNanos
 	r.CurrentNonVoter = m.CurrentNonVoter
 	r.BlockedJobRunCount = m.BlockedJobRunCount
+	r.OverdueVisitCount = m.OverdueVisitCount
+	r.PausedJobCount = m.PausedJobCount
 	if rhs := m.AuditRoot; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3108,6 +3110,20 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.PausedJobCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedJobCount))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.OverdueVisitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverdueVisitCount))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.BlockedJobRunCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockedJobRunCount))
 		i--
@@ -5152,6 +5168,12 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	}
 	if m.BlockedJobRunCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BlockedJobRunCount))
+	}
+	if m.OverdueVisitCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverdueVisitCount))
+	}
+	if m.PausedJobCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedJobCount))
 	}
 	l = len(m.UnavailableReason)
 	if l > 0 {
@@ -11086,6 +11108,44 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BlockedJobRunCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 242:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueVisitCount", wireType)
+			}
+			m.OverdueVisitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverdueVisitCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 243:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedJobCount", wireType)
+			}
+			m.PausedJobCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedJobCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18707,6 +18767,44 @@ func (m *PartitionStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BlockedJobRunCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 242:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueVisitCount", wireType)
+			}
+			m.OverdueVisitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverdueVisitCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 243:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedJobCount", wireType)
+			}
+			m.PausedJobCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedJobCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

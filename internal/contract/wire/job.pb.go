@@ -413,7 +413,7 @@ type JobCounts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Visits that have committed without a rejection.
 	VisitedCount int64 `protobuf:"zigzag64,1,opt,name=visited_count,json=visitedCount,proto3" json:"visited_count,omitempty"`
-	// Visits that were rejected or discarded, or were retrying when their run was cancelled.
+	// Visits that were rejected or discarded, that are overdue, or that were retrying when their run was cancelled.
 	FailedCount int64 `protobuf:"zigzag64,2,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
 	// Visits whose last try ended in a panic, an error or an exhausted limit.
 	RetryingCount int64 `protobuf:"zigzag64,3,opt,name=retrying_count,json=retryingCount,proto3" json:"retrying_count,omitempty"`
@@ -489,9 +489,12 @@ type JobStatus struct {
 	// Set only in a list: why the job makes no progress on the owner's partition.
 	WaitingReason string `protobuf:"bytes,9,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
 	// Set only in a list: that of the caller.
-	Subject       string `protobuf:"bytes,10,opt,name=subject,proto3" json:"subject,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Subject string `protobuf:"bytes,10,opt,name=subject,proto3" json:"subject,omitempty"`
+	// From protocol 6: the failing visits for which their runs no longer wait, and the partitions that retry them.
+	OverdueVisitCount int64    `protobuf:"varint,11,opt,name=overdue_visit_count,json=overdueVisitCount,proto3" json:"overdue_visit_count,omitempty"`
+	OverduePartitions []uint32 `protobuf:"varint,12,rep,packed,name=overdue_partitions,json=overduePartitions,proto3" json:"overdue_partitions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *JobStatus) Reset() {
@@ -594,6 +597,20 @@ func (x *JobStatus) GetSubject() string {
 	return ""
 }
 
+func (x *JobStatus) GetOverdueVisitCount() int64 {
+	if x != nil {
+		return x.OverdueVisitCount
+	}
+	return 0
+}
+
+func (x *JobStatus) GetOverduePartitions() []uint32 {
+	if x != nil {
+		return x.OverduePartitions
+	}
+	return nil
+}
+
 type JobRunStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the cluster.
@@ -606,7 +623,7 @@ type JobRunStatus struct {
 	IsCancelled          bool       `protobuf:"varint,6,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
 	Counts               *JobCounts `protobuf:"bytes,7,opt,name=counts,proto3" json:"counts,omitempty"`
 	UnfinishedPartitions []uint32   `protobuf:"varint,8,rep,packed,name=unfinished_partitions,json=unfinishedPartitions,proto3" json:"unfinished_partitions,omitempty"`
-	// The unfinished partitions that have not yet confirmed the last pause.
+	// The unfinished and the overdue partitions that have not yet confirmed the last pause.
 	UnpausedPartitions []uint32 `protobuf:"varint,9,rep,packed,name=unpaused_partitions,json=unpausedPartitions,proto3" json:"unpaused_partitions,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -709,10 +726,13 @@ func (x *JobRunStatus) GetUnpausedPartitions() []uint32 {
 type JobFailure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store key.
-	RowKey        []byte `protobuf:"bytes,1,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
-	Code          string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	IsRetrying    bool   `protobuf:"varint,4,opt,name=is_retrying,json=isRetrying,proto3" json:"is_retrying,omitempty"`
+	RowKey     []byte `protobuf:"bytes,1,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
+	Code       string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	Message    string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	IsRetrying bool   `protobuf:"varint,4,opt,name=is_retrying,json=isRetrying,proto3" json:"is_retrying,omitempty"`
+	// From protocol 6, for an overdue visit: those of its run.
+	RunId         string `protobuf:"bytes,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	DueUnixNanos  int64  `protobuf:"varint,6,opt,name=due_unix_nanos,json=dueUnixNanos,proto3" json:"due_unix_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,11 +795,25 @@ func (x *JobFailure) GetIsRetrying() bool {
 	return false
 }
 
+func (x *JobFailure) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *JobFailure) GetDueUnixNanos() int64 {
+	if x != nil {
+		return x.DueUnixNanos
+	}
+	return 0
+}
+
 type ListJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A JobStatus.key selects that job alone.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// With key: list the failures of its current or last run too.
+	// With key: list the failures of its current or last run too, and its overdue visits.
 	IncludesFailures bool `protobuf:"varint,2,opt,name=includes_failures,json=includesFailures,proto3" json:"includes_failures,omitempty"`
 	// The next_cursor of the previous page, or empty.
 	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -943,7 +977,7 @@ const file_internal_contract_wire_job_proto_rawDesc = "" +
 	"\tJobCounts\x12#\n" +
 	"\rvisited_count\x18\x01 \x01(\x12R\fvisitedCount\x12!\n" +
 	"\ffailed_count\x18\x02 \x01(\x12R\vfailedCount\x12%\n" +
-	"\x0eretrying_count\x18\x03 \x01(\x12R\rretryingCount\"\xe5\x02\n" +
+	"\x0eretrying_count\x18\x03 \x01(\x12R\rretryingCount\"\xc4\x03\n" +
 	"\tJobStatus\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tis_paused\x18\x02 \x01(\bR\bisPaused\x12!\n" +
@@ -955,7 +989,9 @@ const file_internal_contract_wire_job_proto_rawDesc = "" +
 	"\x03run\x18\b \x01(\v2\x18.quorate.v1.JobRunStatusR\x03run\x12%\n" +
 	"\x0ewaiting_reason\x18\t \x01(\tR\rwaitingReason\x12\x18\n" +
 	"\asubject\x18\n" +
-	" \x01(\tR\asubject\"\xeb\x02\n" +
+	" \x01(\tR\asubject\x12.\n" +
+	"\x13overdue_visit_count\x18\v \x01(\x03R\x11overdueVisitCount\x12-\n" +
+	"\x12overdue_partitions\x18\f \x03(\rR\x11overduePartitions\"\xeb\x02\n" +
 	"\fJobRunStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12$\n" +
@@ -965,14 +1001,16 @@ const file_internal_contract_wire_job_proto_rawDesc = "" +
 	"\fis_cancelled\x18\x06 \x01(\bR\visCancelled\x12-\n" +
 	"\x06counts\x18\a \x01(\v2\x15.quorate.v1.JobCountsR\x06counts\x123\n" +
 	"\x15unfinished_partitions\x18\b \x03(\rR\x14unfinishedPartitions\x12/\n" +
-	"\x13unpaused_partitions\x18\t \x03(\rR\x12unpausedPartitions\"t\n" +
+	"\x13unpaused_partitions\x18\t \x03(\rR\x12unpausedPartitions\"\xb1\x01\n" +
 	"\n" +
 	"JobFailure\x12\x17\n" +
 	"\arow_key\x18\x01 \x01(\fR\x06rowKey\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1f\n" +
 	"\vis_retrying\x18\x04 \x01(\bR\n" +
-	"isRetrying\"h\n" +
+	"isRetrying\x12\x15\n" +
+	"\x06run_id\x18\x05 \x01(\tR\x05runId\x12$\n" +
+	"\x0edue_unix_nanos\x18\x06 \x01(\x03R\fdueUnixNanos\"h\n" +
 	"\x0fListJobsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x11includes_failures\x18\x02 \x01(\bR\x10includesFailures\x12\x16\n" +

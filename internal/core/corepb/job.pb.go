@@ -232,9 +232,11 @@ type JobRecord struct {
 	// The stored failures of the run.
 	ListedFailureCount uint32 `protobuf:"varint,7,opt,name=listed_failure_count,json=listedFailureCount,proto3" json:"listed_failure_count,omitempty"`
 	// The SHA-256 of the start's JobControlRequest, or empty if a cancellation has preceded it.
-	StartHash     []byte `protobuf:"bytes,8,opt,name=start_hash,json=startHash,proto3" json:"start_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartHash []byte `protobuf:"bytes,8,opt,name=start_hash,json=startHash,proto3" json:"start_hash,omitempty"`
+	// From protocol 6: the stored failures of overdue visits.
+	ListedOverdueCount uint32 `protobuf:"varint,9,opt,name=listed_overdue_count,json=listedOverdueCount,proto3" json:"listed_overdue_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -323,6 +325,13 @@ func (x *JobRecord) GetStartHash() []byte {
 	return nil
 }
 
+func (x *JobRecord) GetListedOverdueCount() uint32 {
+	if x != nil {
+		return x.ListedOverdueCount
+	}
+	return 0
+}
+
 // JobOwnerState is stored on the owner.
 type JobOwnerState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -331,6 +340,8 @@ type JobOwnerState struct {
 	RunningKeys []string `protobuf:"bytes,2,rep,name=running_keys,json=runningKeys,proto3" json:"running_keys,omitempty"`
 	// Below protocol 5, for each of running_keys: the log time before which its next run leaves the slot to the runs that it has kept waiting, or 0.
 	YieldUnixNanos []int64 `protobuf:"varint,3,rep,packed,name=yield_unix_nanos,json=yieldUnixNanos,proto3" json:"yield_unix_nanos,omitempty"`
+	// From protocol 6: the jobs that are paused, and could otherwise still have a visit.
+	PausedJobCount uint64 `protobuf:"varint,4,opt,name=paused_job_count,json=pausedJobCount,proto3" json:"paused_job_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -384,6 +395,13 @@ func (x *JobOwnerState) GetYieldUnixNanos() []int64 {
 		return x.YieldUnixNanos
 	}
 	return nil
+}
+
+func (x *JobOwnerState) GetPausedJobCount() uint64 {
+	if x != nil {
+		return x.PausedJobCount
+	}
+	return 0
 }
 
 // JobWaitLink is an element of a circular list of waiting runs, or the list's head. From protocol 5.
@@ -451,9 +469,12 @@ type JobDirective struct {
 	// The partitions that share the job's rate.
 	PartitionCount uint32 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// Set in the first directive.
-	Start         *JobRunStart `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Start *JobRunStart `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
+	// From protocol 6, for each of JobStatus.overdue_partitions: JobStatus.key and is_cancelled.
+	OverdueKey     string `protobuf:"bytes,7,opt,name=overdue_key,json=overdueKey,proto3" json:"overdue_key,omitempty"`
+	IsJobCancelled bool   `protobuf:"varint,8,opt,name=is_job_cancelled,json=isJobCancelled,proto3" json:"is_job_cancelled,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobDirective) Reset() {
@@ -526,6 +547,20 @@ func (x *JobDirective) GetStart() *JobRunStart {
 		return x.Start
 	}
 	return nil
+}
+
+func (x *JobDirective) GetOverdueKey() string {
+	if x != nil {
+		return x.OverdueKey
+	}
+	return ""
+}
+
+func (x *JobDirective) GetIsJobCancelled() bool {
+	if x != nil {
+		return x.IsJobCancelled
+	}
+	return false
 }
 
 type JobRunStart struct {
@@ -623,9 +658,11 @@ type JobReport struct {
 	// It is the partition's last report of the run.
 	IsFinished bool `protobuf:"varint,4,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	// Replaces the listed failure of its row, or without a code deletes it.
-	Failure       *wire.JobFailure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Failure *wire.JobFailure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	// From protocol 6: the report is from the job's overdue run on that partition.
+	IsFromOverdueRun bool `protobuf:"varint,6,opt,name=is_from_overdue_run,json=isFromOverdueRun,proto3" json:"is_from_overdue_run,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobReport) Reset() {
@@ -691,6 +728,13 @@ func (x *JobReport) GetFailure() *wire.JobFailure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *JobReport) GetIsFromOverdueRun() bool {
+	if x != nil {
+		return x.IsFromOverdueRun
+	}
+	return false
 }
 
 // JobProgress is a partition's changing state of an unfinished run. Its JobRunStart is stored beside it.
@@ -955,8 +999,13 @@ type JobVisit struct {
 	RowKey []byte `protobuf:"bytes,2,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
 	// From protocol 5: the log time for which the rate was last charged, or 0 if that was the row's selection.
 	ChargedUnixNanos int64 `protobuf:"varint,3,opt,name=charged_unix_nanos,json=chargedUnixNanos,proto3" json:"charged_unix_nanos,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From protocol 6, after a failure: the log time from which another failure makes the visit overdue.
+	DeadlineUnixNanos int64 `protobuf:"varint,4,opt,name=deadline_unix_nanos,json=deadlineUnixNanos,proto3" json:"deadline_unix_nanos,omitempty"`
+	// Set once it is overdue: those of the run that has selected the row. serial is then that of an overdue run.
+	RunId         string `protobuf:"bytes,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	DueUnixNanos  int64  `protobuf:"varint,6,opt,name=due_unix_nanos,json=dueUnixNanos,proto3" json:"due_unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobVisit) Reset() {
@@ -1006,6 +1055,27 @@ func (x *JobVisit) GetRowKey() []byte {
 func (x *JobVisit) GetChargedUnixNanos() int64 {
 	if x != nil {
 		return x.ChargedUnixNanos
+	}
+	return 0
+}
+
+func (x *JobVisit) GetDeadlineUnixNanos() int64 {
+	if x != nil {
+		return x.DeadlineUnixNanos
+	}
+	return 0
+}
+
+func (x *JobVisit) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *JobVisit) GetDueUnixNanos() int64 {
+	if x != nil {
+		return x.DueUnixNanos
 	}
 	return 0
 }
@@ -1080,7 +1150,7 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"\vdeclaration\x18\x02 \x01(\v2\x1a.quorate.v1.JobDeclarationR\vdeclaration\x12\x1b\n" +
 	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\x12\x19\n" +
 	"\bindex_id\x18\x04 \x01(\x06R\aindexId\x12\x16\n" +
-	"\x06caller\x18\x05 \x01(\fR\x06caller\"\xf6\x02\n" +
+	"\x06caller\x18\x05 \x01(\fR\x06caller\"\xa8\x03\n" +
 	"\tJobRecord\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.quorate.v1.JobStatusR\x06status\x12G\n" +
 	"\rspecification\x18\x02 \x01(\v2!.quorate.core.v1.JobSpecificationR\rspecification\x12<\n" +
@@ -1091,35 +1161,41 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x06 \x01(\rR\x0epartitionCount\x120\n" +
 	"\x14listed_failure_count\x18\a \x01(\rR\x12listedFailureCount\x12\x1d\n" +
 	"\n" +
-	"start_hash\x18\b \x01(\fR\tstartHash\"\x84\x01\n" +
+	"start_hash\x18\b \x01(\fR\tstartHash\x120\n" +
+	"\x14listed_overdue_count\x18\t \x01(\rR\x12listedOverdueCount\"\xae\x01\n" +
 	"\rJobOwnerState\x12&\n" +
 	"\x0flast_run_serial\x18\x01 \x01(\x04R\rlastRunSerial\x12!\n" +
 	"\frunning_keys\x18\x02 \x03(\tR\vrunningKeys\x12(\n" +
-	"\x10yield_unix_nanos\x18\x03 \x03(\x03R\x0eyieldUnixNanos\"=\n" +
+	"\x10yield_unix_nanos\x18\x03 \x03(\x03R\x0eyieldUnixNanos\x12(\n" +
+	"\x10paused_job_count\x18\x04 \x01(\x04R\x0epausedJobCount\"=\n" +
 	"\vJobWaitLink\x12\x1a\n" +
 	"\bprevious\x18\x01 \x01(\tR\bprevious\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xdf\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xaa\x02\n" +
 	"\fJobDirective\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x03 \x01(\bR\bisPaused\x12!\n" +
 	"\fis_cancelled\x18\x04 \x01(\bR\visCancelled\x12'\n" +
 	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x122\n" +
-	"\x05start\x18\x06 \x01(\v2\x1c.quorate.core.v1.JobRunStartR\x05start\"\x92\x02\n" +
+	"\x05start\x18\x06 \x01(\v2\x1c.quorate.core.v1.JobRunStartR\x05start\x12\x1f\n" +
+	"\voverdue_key\x18\a \x01(\tR\n" +
+	"overdueKey\x12(\n" +
+	"\x10is_job_cancelled\x18\b \x01(\bR\x0eisJobCancelled\"\x92\x02\n" +
 	"\vJobRunStart\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12$\n" +
 	"\x0edue_unix_nanos\x18\x03 \x01(\x03R\fdueUnixNanos\x12G\n" +
 	"\rspecification\x18\x04 \x01(\v2!.quorate.core.v1.JobSpecificationR\rspecification\x12<\n" +
 	"\rcause_periods\x18\x05 \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\x12-\n" +
-	"\x13next_due_unix_nanos\x18\x06 \x01(\x03R\x10nextDueUnixNanos\"\xc8\x01\n" +
+	"\x13next_due_unix_nanos\x18\x06 \x01(\x03R\x10nextDueUnixNanos\"\xf7\x01\n" +
 	"\tJobReport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x06counts\x18\x02 \x01(\v2\x15.quorate.v1.JobCountsR\x06counts\x12'\n" +
 	"\x0fpaused_revision\x18\x03 \x01(\x04R\x0epausedRevision\x12\x1f\n" +
 	"\vis_finished\x18\x04 \x01(\bR\n" +
 	"isFinished\x120\n" +
-	"\afailure\x18\x05 \x01(\v2\x16.quorate.v1.JobFailureR\afailure\"\x87\x05\n" +
+	"\afailure\x18\x05 \x01(\v2\x16.quorate.v1.JobFailureR\afailure\x12-\n" +
+	"\x13is_from_overdue_run\x18\x06 \x01(\bR\x10isFromOverdueRun\"\x87\x05\n" +
 	"\vJobProgress\x12;\n" +
 	"\tdirective\x18\x01 \x01(\v2\x1d.quorate.core.v1.JobDirectiveR\tdirective\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12/\n" +
@@ -1141,11 +1217,14 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"nextCursor\"<\n" +
 	"\x0eAwaitedAttempt\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"i\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xd6\x01\n" +
 	"\bJobVisit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
 	"\arow_key\x18\x02 \x01(\fR\x06rowKey\x12,\n" +
-	"\x12charged_unix_nanos\x18\x03 \x01(\x03R\x10chargedUnixNanos\"G\n" +
+	"\x12charged_unix_nanos\x18\x03 \x01(\x03R\x10chargedUnixNanos\x12.\n" +
+	"\x13deadline_unix_nanos\x18\x04 \x01(\x03R\x11deadlineUnixNanos\x12\x15\n" +
+	"\x06run_id\x18\x05 \x01(\tR\x05runId\x12$\n" +
+	"\x0edue_unix_nanos\x18\x06 \x01(\x03R\fdueUnixNanos\"G\n" +
 	"\x10JobCancellations\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x12\n" +
