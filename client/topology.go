@@ -73,7 +73,7 @@ func (c *Client) GetPartitionCount(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return current.placement.PartitionCount, nil
+	return current.placement.GetPartitionCount(), nil
 }
 
 func (c *Client) getTopology(ctx context.Context) (*topology, error) {
@@ -213,7 +213,7 @@ func (c *Client) MayPrecedeCatalog(id CommandID) bool {
 func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 	next := &topology{
 		clusterID: description.ClusterId,
-		placement: placement.Table{PartitionCount: int(description.PartitionCount), NamedGroups: map[string]group.ID{}},
+		placement: placement.Table{RootPartitionCount: int(description.PartitionCount), NamedGroups: map[string]group.ID{}},
 		routable:  slices.Clone(c.router.seeds),
 		nodesByID: map[uint32]*node{},
 		replicas:  map[int][]*node{},

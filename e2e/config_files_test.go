@@ -48,7 +48,7 @@ func TestAmbiguousSettingsCreateNoCluster(t *testing.T) {
 	runCommand(t, 0, append(create, "--partitions=010")...)
 	node, err := config.LoadNode(filepath.Join(directory, "n1.json"))
 	require.NoError(t, err)
-	require.Equal(t, 10, node.Cluster.Placement.PartitionCount)
+	require.Equal(t, 10, node.Cluster.Placement.GetPartitionCount())
 }
 
 func TestEditedFilesAreRefusedWithTheLine(t *testing.T) {

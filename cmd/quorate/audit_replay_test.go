@@ -20,7 +20,7 @@ import (
 // writeBackupManifest returns the name of a backup of one partition, without parts.
 func writeBackupManifest(t *testing.T, store *blobstore.Store, cutTime time.Time) string {
 	var cluster config.Cluster
-	cluster.Placement.PartitionCount = 1
+	cluster.Placement.RootPartitionCount = 1
 	clusterConfig, err := json.Marshal(cluster)
 	require.NoError(t, err)
 	manifest := &backuppb.Manifest{

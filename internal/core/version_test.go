@@ -14,7 +14,7 @@ import (
 )
 
 func TestEntryOfLaterProtocolVersionStopsMachine(t *testing.T) {
-	machine, err := Open(Config{Placement: &placement.Table{PartitionCount: 1}, Store: kvtest.NewStore()}, 0)
+	machine, err := Open(Config{Placement: &placement.Table{RootPartitionCount: 1}, Store: kvtest.NewStore()}, 0)
 	require.NoError(t, err)
 	_, err = machine.Apply(group.Entry{Index: 1, Data: wire.Marshal(&corepb.Entry{Version: version.Supported.Newest + 1})})
 	require.ErrorContains(t, err, "install a build that implements it")

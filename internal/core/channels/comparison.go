@@ -79,7 +79,7 @@ func (t *Table) FindFirstUnconfirmedEpoch() uint64 {
 // SummarizeComparisons follows each change of the epoch.
 func (t *Table) SummarizeComparisons() {
 	summary := comparisonSummary{}
-	for peer := range group.ID(t.locator.Placement.PartitionCount) {
+	for peer := range group.ID(t.locator.Placement.GetPartitionCount()) {
 		if stage := t.GetComparisonStage(peer); stage != StageConfirmed {
 			summary.unconfirmedPeers = append(summary.unconfirmedPeers, peer)
 			if stage == StageUncompared {

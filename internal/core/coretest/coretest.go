@@ -43,7 +43,7 @@ var table = []byte("rows")
 
 // NewPlacement puts the entities whose IDs begin with "a/", "b/" and so on, on partitions, in order.
 func NewPlacement(partitionCount int, partitions ...group.ID) placement.Table {
-	result := placement.Table{PartitionCount: partitionCount, NamedGroups: map[string]group.ID{}}
+	result := placement.Table{RootPartitionCount: partitionCount, NamedGroups: map[string]group.ID{}}
 	for index, partition := range partitions {
 		result.NamedGroups[string(rune('a'+index))] = partition
 	}

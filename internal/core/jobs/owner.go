@@ -197,7 +197,7 @@ func (o *Owner) listPartitions(specification *corepb.JobSpecification) (partitio
 	if entityID := specification.Options.GetEntityId(); entityID != "" {
 		return []uint32{uint32(o.base.Locator.GetPartition(placement.FormatEntity(specification.Declaration.GetEntityType(), entityID)))}
 	}
-	for partition := range o.base.Locator.Placement.PartitionCount {
+	for partition := range o.base.Locator.Placement.GetPartitionCount() {
 		partitions = append(partitions, uint32(partition))
 	}
 	return partitions

@@ -155,7 +155,7 @@ func (p *Publisher) getOwner() group.ID {
 
 // GetPeerCount counts the other partitions.
 func (p *Publisher) GetPeerCount() uint32 {
-	return uint32(p.locator.Placement.PartitionCount - 1)
+	return uint32(p.locator.Placement.GetPartitionCount() - 1)
 }
 
 // getPeer numbers the other partitions from 0.

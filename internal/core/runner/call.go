@@ -8,7 +8,6 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/modules"
 	"github.com/nivara-health/quorate/internal/core/state"
-	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -118,8 +117,8 @@ func (t CallResolver) ResolveAttempt(c *Call, resolver *schema.Resolver, attempt
 
 // ResolveActiveCall fills c, which must be zero, with the call of command on its home, under the active versions.
 func (t CallResolver) ResolveActiveCall(c *Call, resolver *schema.Resolver, command *wire.Command) *state.Result {
-	homeGroup := placement.GetGroup(command.Home)
-	if t.Locator.Placement.GetGroupPartition(homeGroup) != t.Locator.Partition {
+	homeKey := t.Locator.Placement.GetRoutingKey(command.Home)
+	if t.Locator.Placement.GetIDPartition(homeKey) != t.Locator.Partition {
 		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "home is not on partition %d", t.Locator.Partition)
 	}
 	version := t.Modules.GetActiveVersion(command.Module)
@@ -141,7 +140,7 @@ func (t CallResolver) ResolveActiveCall(c *Call, resolver *schema.Resolver, comm
 	if refusal == nil {
 		refusal = c.resolveEntities(resolver, linked)
 	}
-	c.IsAllLocal = refusal == nil && t.Locator.AreAllLocalWith(homeGroup, c.Declared[1:])
+	c.IsAllLocal = refusal == nil && t.Locator.AreAllLocalWith(homeKey, c.Declared[1:])
 	return refusal
 }
 

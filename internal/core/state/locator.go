@@ -39,11 +39,11 @@ func (l *Locator) AreAllLocal(accesses []schema.Access) bool {
 	return true
 }
 
-// AreAllLocalWith is AreAllLocal, given a placement group that is local. Most requests stay within one.
-func (l *Locator) AreAllLocalWith(localGroup string, accesses []schema.Access) bool {
+// AreAllLocalWith is AreAllLocal, given a routing key that is local. Most requests have only one.
+func (l *Locator) AreAllLocalWith(localKey string, accesses []schema.Access) bool {
 	for index := range accesses {
-		placementGroup := placement.GetGroup(accesses[index].Entity)
-		if placementGroup != localGroup && l.Placement.GetGroupPartition(placementGroup) != l.Partition {
+		routingKey := l.Placement.GetRoutingKey(accesses[index].Entity)
+		if routingKey != localKey && l.Placement.GetIDPartition(routingKey) != l.Partition {
 			return false
 		}
 	}

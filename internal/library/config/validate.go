@@ -97,7 +97,7 @@ func (p Peer) Validate() error {
 }
 
 func (c *Cluster) validatePlacement() error {
-	partitionCount := c.Placement.PartitionCount
+	partitionCount := c.Placement.RootPartitionCount
 	if partitionCount < 1 || partitionCount > MaxPartitionCount {
 		return fmt.Errorf("placement.partition_count is %d, expected 1 to %d", partitionCount, MaxPartitionCount)
 	}

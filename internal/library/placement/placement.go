@@ -1,15 +1,43 @@
 // Package placement names entities and maps them to partitions.
+//
+// # Groups
+//
+// An entity's placement group is its ID up to the first '/', and its subgroup is its ID up to the second. The root
+// table, which is fixed when a cluster is created, assigns some groups by name and hashes the others.
+//
+// # Units
+//
+// Two features must agree on what can never be separated. A split moves entities to new partitions, and a stripe of
+// a hot entity must stay on the partition of the entities whose commands update it. Both therefore use the same
+// division of all IDs into units, which depends on the root table alone:
+//
+//	slot   = a named group, or a range of the hash of the other groups within one root partition
+//	bucket = one of BucketCount ranges of the hash of the subgroup
+//	unit   = slot × bucket
+//
+// A split assigns each unit of its parent to one child. If it keeps the buckets of each slot together, every group
+// stays on one partition. Otherwise it divides groups, and only subgroups stay together.
+//
+// A stripe's ID is the prefix of a unit, followed by the ID of its owner. That prefix is a subgroup which hashes to
+// the unit, so routing has no case for stripes, neither here nor in any client.
+//
+// # Invariants
+//
+//   - An entity's unit never changes, and each unit is on exactly one partition of a table.
+//   - A table without splits routes every string as all releases have, and has their digest.
+//   - Children take the next partition IDs, so the partition count identifies a table among those of its cluster.
+//   - No ID that passes ValidateEntityID is a stripe's.
+//
+// One stripe for each partition would be fewer to add up, but a split would then separate a stripe from most of
+// its members, or have to divide its rows. journal/placement-unit.md has the alternatives.
 package placement
 
 import (
 	"fmt"
-	"hash/crc32"
 	"strings"
 	"unicode"
 	"unicode/utf8"
-	"unsafe"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/sdk/limits"
 )
 
@@ -51,40 +79,4 @@ func isPrintableASCII(text string) bool {
 		}
 	}
 	return true
-}
-
-// Table maps entities to partitions. It is fixed when the cluster is created.
-type Table struct {
-	PartitionCount int `json:"partition_count"`
-	// NamedGroups gives the partition of a placement group; other groups are hashed.
-	NamedGroups map[string]group.ID `json:"named_groups"`
-}
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
-// GetGroup returns the placement group of entity, which is its ID up to the first '/'.
-func GetGroup(entity string) string {
-	start := 0
-	for start < len(entity) && entity[start] != ':' {
-		start++
-	}
-	start = min(start+1, len(entity))
-	end := start
-	for end < len(entity) && entity[end] != '/' {
-		end++
-	}
-	return entity[start:end]
-}
-
-// GetPartition returns the partition of entity. It does not keep its argument.
-func (t *Table) GetPartition(entity string) group.ID { return t.GetGroupPartition(GetGroup(entity)) }
-
-// GetGroupPartition returns the partition of the entities of placementGroup.
-func (t *Table) GetGroupPartition(placementGroup string) group.ID {
-	if partition, found := t.NamedGroups[placementGroup]; found {
-		return partition
-	}
-	// CRC is linear, so the multiplication spreads similar names before the reduction.
-	mixed := crc32.Checksum(unsafe.Slice(unsafe.StringData(placementGroup), len(placementGroup)), castagnoliTable) * 0x9E3779B1
-	return group.ID(uint64(mixed) * uint64(t.PartitionCount) >> 32)
 }

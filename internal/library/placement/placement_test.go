@@ -12,7 +12,7 @@ import (
 )
 
 func TestGetPartitionUsesThePlacementGroupOnly(t *testing.T) {
-	table := &placement.Table{PartitionCount: 64, NamedGroups: map[string]group.ID{"r05": 5}}
+	table := &placement.Table{RootPartitionCount: 64, NamedGroups: map[string]group.ID{"r05": 5}}
 	require.Equal(t, group.ID(5), table.GetPartition("member:r05/M17"))
 	require.Equal(t, group.ID(5), table.GetPartition("provider:r05"))
 	require.Equal(t, table.GetPartition("member:north/a:b"), table.GetPartition("provider:north/c/d"))
@@ -21,8 +21,8 @@ func TestGetPartitionUsesThePlacementGroupOnly(t *testing.T) {
 }
 
 func TestGetPartitionSpreadsSequentialIDs(t *testing.T) {
-	table := &placement.Table{PartitionCount: 64}
-	entityCounts := make([]int, table.PartitionCount)
+	table := &placement.Table{RootPartitionCount: 64}
+	entityCounts := make([]int, table.GetPartitionCount())
 	for index := range 64_000 {
 		entityCounts[table.GetPartition(fmt.Sprintf("member:M%d", index))]++
 	}

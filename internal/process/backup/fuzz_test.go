@@ -26,7 +26,7 @@ func FuzzParseManifest(f *testing.F) {
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if manifest, err := ParseManifest(encoded); err == nil {
-			require.Len(t, manifest.Groups, manifest.Cluster.Placement.PartitionCount+1)
+			require.Len(t, manifest.Groups, manifest.Cluster.Placement.GetPartitionCount()+1)
 			for _, described := range manifest.Groups {
 				require.NotNil(t, described.Snapshot)
 				require.NotNil(t, described.End)

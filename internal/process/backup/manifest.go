@@ -235,7 +235,7 @@ func ParseManifest(encoded []byte) (*Manifest, error) {
 	if err := json.Unmarshal(manifest.ClusterConfig, manifest.Cluster); err != nil {
 		return nil, fmt.Errorf("cluster_config: %w", err)
 	}
-	partitionCount := manifest.Cluster.Placement.PartitionCount
+	partitionCount := manifest.Cluster.Placement.GetPartitionCount()
 	if partitionCount < 1 || len(manifest.Groups)-1 != partitionCount {
 		return nil, fmt.Errorf("it lists %d groups, expected the control group and %d partitions", len(manifest.Groups), partitionCount)
 	}

@@ -67,7 +67,7 @@ func (i *instance) repairLocations(ctx context.Context) {
 		lastMessage string
 	)
 	nextScrubTime := time.Now().Add(firstScrubDelay)
-	currentInterval := max(maxRepairInterval, segmentsPerRepair*checkpoint.GetSegmentInterval(i.config.Cluster.Placement.PartitionCount))
+	currentInterval := max(maxRepairInterval, segmentsPerRepair*checkpoint.GetSegmentInterval(i.config.Cluster.Placement.GetPartitionCount()))
 	for interval := minRepairInterval; delay.SleepFor(ctx, minRepairInterval); {
 		if states := i.listLocationStates(); areAllCurrent(states) {
 			lastStates, interval = states, currentInterval

@@ -12,7 +12,7 @@ import (
 
 // listArchivedEnds implements predecessor.EndsHandler.ListEnds.
 func (i *instance) listArchivedEnds(ctx context.Context, execute executeFunc) []ledger.RequiredEnd {
-	ends := make([]ledger.RequiredEnd, i.config.Cluster.Placement.PartitionCount)
+	ends := make([]ledger.RequiredEnd, i.config.Cluster.Placement.GetPartitionCount())
 	var requests sync.WaitGroup
 	for partition := range ends {
 		requests.Go(func() { ends[partition] = i.findArchivedEnd(ctx, execute, group.ID(partition)) })

@@ -205,8 +205,8 @@ func (i *instance) startNode() error {
 	if err != nil {
 		return err
 	}
-	if cluster := &i.config.Cluster; len(cluster.AuditMemberships) != cluster.Placement.PartitionCount {
-		return fmt.Errorf("cluster.audit_memberships has %d entries, expected %d", len(cluster.AuditMemberships), cluster.Placement.PartitionCount)
+	if cluster := &i.config.Cluster; len(cluster.AuditMemberships) != cluster.Placement.GetPartitionCount() {
+		return fmt.Errorf("cluster.audit_memberships has %d entries, expected %d", len(cluster.AuditMemberships), cluster.Placement.GetPartitionCount())
 	}
 	signer, err := i.loadSigner()
 	if err != nil {

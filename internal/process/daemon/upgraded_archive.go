@@ -21,7 +21,7 @@ func (i *instance) initializeUpgradedArchive(ctx context.Context, execute execut
 		return
 	}
 	for i.ledgerArchive.CheckOwner(ctx, cluster) != nil {
-		hasArchived, isKnown := checkArchived(ctx, execute, cluster.Placement.PartitionCount)
+		hasArchived, isKnown := checkArchived(ctx, execute, cluster.Placement.GetPartitionCount())
 		if hasArchived {
 			return
 		}

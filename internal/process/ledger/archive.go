@@ -109,7 +109,7 @@ func (a *Archive) writeLineage(ctx context.Context, segment *auditlog.Segment, c
 	partition, epochs := segment.Partition, segment.Epochs
 	record := &ledgerpb.Lineage{
 		Version: formatVersion, Epochs: epochs, LastIndex: segment.Mark.LastIndex,
-		PartitionCount: uint32(cluster.Placement.PartitionCount), PlacementGroups: map[string]uint32{},
+		PartitionCount: uint32(cluster.Placement.RootPartitionCount), PlacementGroups: map[string]uint32{},
 		FoundingMembership: getFoundingMembership(cluster, partition),
 		ClusterId:          cluster.ID, FirstUnconfirmedEpoch: segment.FirstUnconfirmedEpoch,
 	}
@@ -179,7 +179,7 @@ func (a *Archive) readEpochLineage(ctx context.Context, partition group.ID, epoc
 	}
 	lineage := &Lineage{
 		Epochs: record.Epochs, FoundingMembership: record.FoundingMembership, LastIndex: record.LastIndex,
-		Placement: placement.Table{PartitionCount: int(record.PartitionCount), NamedGroups: map[string]group.ID{}},
+		Placement: placement.Table{RootPartitionCount: int(record.PartitionCount), NamedGroups: map[string]group.ID{}},
 		clusterID: record.ClusterId, firstUnconfirmedEpochID: record.FirstUnconfirmedEpoch,
 	}
 	_, lineage.RestoreTime = config.SplitClusterID(record.ClusterId)

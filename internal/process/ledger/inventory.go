@@ -99,7 +99,7 @@ func (a *Archive) CheckComplete(ctx context.Context, requiredEnds map[group.ID]R
 	if err != nil {
 		return err
 	}
-	return a.checkPartitions(ctx, first.Placement.PartitionCount, func(partition group.ID) error {
+	return a.checkPartitions(ctx, first.Placement.GetPartitionCount(), func(partition group.ID) error {
 		reader := &entryReader{archive: a, partition: partition}
 		lineage, err := a.ReadLineage(ctx, partition, 0)
 		if err == nil {

@@ -35,7 +35,7 @@ type EpochEnd struct {
 
 // ReadObservation must precede a restore's other reads, so that the cut covers all that it names.
 func (a *Archive) ReadObservation(ctx context.Context, cluster *config.Cluster) (*Observation, error) {
-	observation := &Observation{EpochEnds: make([][]EpochEnd, cluster.Placement.PartitionCount)}
+	observation := &Observation{EpochEnds: make([][]EpochEnd, cluster.Placement.GetPartitionCount())}
 	err := a.checkPartitions(ctx, len(observation.EpochEnds), func(partition group.ID) (err error) {
 		observation.EpochEnds[partition], err = a.listEpochEnds(ctx, partition)
 		return err

@@ -16,7 +16,7 @@ func (a *Archive) inferUnconfirmedEpoch(ctx context.Context, partition group.ID,
 		return nil
 	}
 	index := slices.IndexFunc(lineage.Epochs, func(epoch *corepb.Epoch) bool { return epoch.Id > earlier.GetEpochID() })
-	if index < 0 || lineage.Epochs[index].Genesis || lineage.Placement.PartitionCount == 1 {
+	if index < 0 || lineage.Epochs[index].Genesis || lineage.Placement.GetPartitionCount() == 1 {
 		return nil
 	}
 	isUnconfirmed, err := a.checkUnconfirmed(ctx, partition, lineage, lineage.Epochs[index])
@@ -55,7 +55,7 @@ func (a *Archive) findConfirmation(
 		if err != nil {
 			return false, err
 		}
-		if len(confirmedPeers) == lineage.Placement.PartitionCount-1 && slices.ContainsFunc(decoded.Items, isWorkItem) {
+		if len(confirmedPeers) == lineage.Placement.GetPartitionCount()-1 && slices.ContainsFunc(decoded.Items, isWorkItem) {
 			return true, nil
 		}
 		for _, item := range decoded.Items {

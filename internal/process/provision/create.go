@@ -174,7 +174,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	}
 	cluster := &config.Cluster{
 		ID:             strings.ToLower(rand.Text()),
-		Placement:      placement.Table{PartitionCount: partitionCount, NamedGroups: map[string]group.ID{}},
+		Placement:      placement.Table{RootPartitionCount: partitionCount, NamedGroups: map[string]group.ID{}},
 		DedupRetention: config.Duration(options.DedupRetention),
 		Gateways:       options.Gateways,
 

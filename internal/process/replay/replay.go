@@ -131,7 +131,7 @@ func listPartitions(ctx context.Context, options Options) ([]group.ID, error) {
 	if err != nil {
 		return nil, err
 	}
-	partitions := make([]group.ID, lineage.Placement.PartitionCount)
+	partitions := make([]group.ID, lineage.Placement.GetPartitionCount())
 	for index := range partitions {
 		partitions[index] = group.ID(index)
 	}

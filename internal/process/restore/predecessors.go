@@ -47,7 +47,7 @@ func checkArchiveIsCurrent(ctx context.Context, archive *ledger.Archive, options
 	clusterIDByURL := predecessor.FindRunning(ctx, options.PredecessorURLs, options.Cut.Manifest.Cluster.ID)
 	nodeURLs := slices.Sorted(maps.Keys(clusterIDByURL))
 	answers, err := fetchAllArchivedEnds(ctx, nodeURLs, keys)
-	partitionCount := options.Cut.Manifest.Cluster.Placement.PartitionCount
+	partitionCount := options.Cut.Manifest.Cluster.Placement.GetPartitionCount()
 	for partition := 0; partition < partitionCount && len(nodeURLs) > 0 && err == nil; partition++ {
 		err = checkPartitionIsCurrent(ctx, archive, group.ID(partition), answers)
 	}

@@ -107,7 +107,7 @@ type restoration struct {
 func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedCluster, *backup.Report, error) {
 	original := options.Cut.Manifest.Cluster
 	options.Cluster.Original = original
-	options.Cluster.PartitionCount, options.Cluster.DedupRetention = original.Placement.PartitionCount, time.Duration(original.DedupRetention)
+	options.Cluster.PartitionCount, options.Cluster.DedupRetention = original.Placement.RootPartitionCount, time.Duration(original.DedupRetention)
 	options.Cluster.ReplaceAfter = time.Duration(original.ReplaceAfter)
 	if slices.Contains(options.Cluster.NodeZones, original.PreferredZone) {
 		options.Cluster.PreferredZone = original.PreferredZone
@@ -140,7 +140,7 @@ func CreateFromBackup(ctx context.Context, options Options) (*provision.CreatedC
 	}
 	archive := ledger.NewArchive(archiveStore)
 	if options.RollForward {
-		if err := archive.CheckBegun(ctx, original.Placement.PartitionCount); err != nil {
+		if err := archive.CheckBegun(ctx, original.Placement.GetPartitionCount()); err != nil {
 			return nil, nil, fmt.Errorf("%w: %w", backup.ErrArchive, err)
 		}
 	}

@@ -52,7 +52,7 @@ func newEchoPartition(t testing.TB) *echoPartition {
 
 func newPartitionWithModules(t testing.TB, builds ...func() (*wire.Artifact, error)) *echoPartition {
 	p := &echoPartition{t: t, store: kvtest.NewStore(), protocolVersion: version.Second}
-	config := core.Config{Placement: &placement.Table{PartitionCount: 1}, Store: p.store, Loader: sharedLoader}
+	config := core.Config{Placement: &placement.Table{RootPartitionCount: 1}, Store: p.store, Loader: sharedLoader}
 	var err error
 	p.machine, err = core.Open(config, 0)
 	require.NoError(t, err)

@@ -45,7 +45,7 @@ type Peers interface {
 func (w *Watch) HasServingRecord() bool { return !w.isUnserved.Load() }
 
 func (w *Watch) knowsAllLeaders(peers Peers) bool {
-	for partition := range group.ID(w.node.Cluster.Placement.PartitionCount) {
+	for partition := range group.ID(w.node.Cluster.Placement.GetPartitionCount()) {
 		if peers.GetLeader(partition) == 0 {
 			return false
 		}

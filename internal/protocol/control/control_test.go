@@ -67,7 +67,7 @@ func (f *fixture) startLeader() {
 	f.process = f.scheduler.NewProcess()
 	f.loop = f.process.NewLoop("apply")
 	f.control = control.New(control.Config{
-		Cluster: &config.Cluster{ProtocolVersion: version.First, Placement: placement.Table{PartitionCount: partitionCount}, Gateways: []config.Gateway{{Name: "bank"}}},
+		Cluster: &config.Cluster{ProtocolVersion: version.First, Placement: placement.Table{RootPartitionCount: partitionCount}, Gateways: []config.Gateway{{Name: "bank"}}},
 		Loop:    f.loop, Store: f.store, Replica: f, Partitions: f, VerifyLoop: f.process.NewLoop("verify"),
 		VerifyArtifact: func(artifact *wire.Artifact) error {
 			if string(artifact.Wasm) == "invalid" {

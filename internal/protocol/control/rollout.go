@@ -89,7 +89,7 @@ func (r *rollout) stageVersions(codeHashes [][]byte) {
 }
 
 func (r *rollout) advance() {
-	partitionCount := r.control.config.Cluster.Placement.PartitionCount
+	partitionCount := r.control.config.Cluster.Placement.GetPartitionCount()
 	if r.nextPartition == partitionCount && r.inFlightCount == 0 {
 		if r.isActivating {
 			rolloutCompletedStep.Record()

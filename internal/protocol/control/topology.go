@@ -263,7 +263,7 @@ func (c *Control) isSettled(report GroupReport) bool {
 }
 
 func (c *Control) logMove(message string, move topology.Move) {
-	id := topology.GetGroupID(move.GroupIndex, c.config.Cluster.Placement.PartitionCount)
+	id := topology.GetGroupID(move.GroupIndex, c.config.Cluster.Placement.GetPartitionCount())
 	c.config.Logger.Info(message, "group", id,
 		"from", group.NodeID(move.From).String(), "to", group.NodeID(move.To).String(), "reason", string(move.Reason))
 }

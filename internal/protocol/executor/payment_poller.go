@@ -88,7 +88,7 @@ type paymentPoller struct {
 }
 
 func newPaymentPoller(e *Executor, target *limiter) *paymentPoller {
-	partitionCount := max(e.dispatcher.config.Cluster.Placement.PartitionCount, 1)
+	partitionCount := max(e.dispatcher.config.Cluster.Placement.GetPartitionCount(), 1)
 	p := &paymentPoller{executor: e, limiter: target, maxInFlightCount: max(target.gateway.MaxConcurrency/(2*partitionCount), 1)}
 	p.consumer.notifyGrant, p.sweptPolls = e.scheduleRun, map[string]*poll{}
 	return p

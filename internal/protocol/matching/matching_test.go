@@ -111,7 +111,7 @@ func (p *heldPartition) startMatcherUntil(client executor.Client, isDone func() 
 		Loop:    p.NewProcess().NewLoop("matching"),
 		Logger:  slog.New(slog.DiscardHandler),
 		ClusterConfig: &config.Cluster{
-			Placement: placement.Table{PartitionCount: 1},
+			Placement: placement.Table{RootPartitionCount: 1},
 			Gateways:  []config.Gateway{p.gateway},
 		},
 		ListHoldingPartitions: func() []group.ID { return []group.ID{0} },

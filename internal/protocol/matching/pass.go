@@ -137,7 +137,7 @@ func (p *pass) readStatuses(done func(error)) {
 	if !p.ClusterConfig.HasPlaceholderGateway() {
 		p.scope = p.Client.GetScope(p.gateway)
 	}
-	count := p.ClusterConfig.Placement.PartitionCount
+	count := p.ClusterConfig.Placement.GetPartitionCount()
 	p.epochs, p.holds, p.outboxes = make([]uint64, count), make([]*wire.PaymentHold, count), make([][]*wire.OutboxState, count)
 	p.activeCodeHashes, p.expiries = make([]map[string][]byte, count), make([][]*wire.ExpiryStatus, count)
 	p.runForEach(count, func(partition int, done func(error)) {

@@ -67,7 +67,7 @@ func (b *sharedBank) runMatcher() {
 	New(Config{
 		Cluster: b, Loop: b.NewProcess().NewLoop("matching"), Logger: slog.New(slog.DiscardHandler),
 		Client:                scriptedGateway{"": `{PERIOD,"payment_count":1,"payments":[{"idempotency_key":"K","body":` + sharedBody + `}]}`},
-		ClusterConfig:         &config.Cluster{Placement: placement.Table{PartitionCount: 1}, Gateways: []config.Gateway{b.gateway, b.wires.gateway}},
+		ClusterConfig:         &config.Cluster{Placement: placement.Table{RootPartitionCount: 1}, Gateways: []config.Gateway{b.gateway, b.wires.gateway}},
 		ListHoldingPartitions: func() []group.ID { return []group.ID{0} },
 	}).Start()
 	b.runForAMinute()

@@ -66,7 +66,7 @@ func (n *Node) Describe() *wire.ClusterDescription {
 	cluster := n.config.Cluster
 	description := &wire.ClusterDescription{
 		ClusterId:       cluster.ID,
-		PartitionCount:  uint32(cluster.Placement.PartitionCount),
+		PartitionCount:  uint32(cluster.Placement.RootPartitionCount),
 		PlacementGroups: make(map[string]uint32, len(cluster.Placement.NamedGroups)),
 		Control:         n.directory.GetControl().Describe(),
 		ServerUnixNanos: n.GetUnixNanos(),

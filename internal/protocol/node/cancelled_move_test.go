@@ -20,7 +20,7 @@ import (
 func TestDestinationOfACancelledMoveIsNotRemovedWhileItCanTakeTheVote(t *testing.T) {
 	for _, doesMoveEnd := range []bool{true, false} {
 		c := startConfiguredCluster(t, 1, &config.Cluster{
-			ID: "test", Nodes: []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}}, Placement: placement.Table{PartitionCount: 1},
+			ID: "test", Nodes: []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}}, Placement: placement.Table{RootPartitionCount: 1},
 			PartitionReplicas: [][]group.NodeID{{2}}, ControlReplicas: []group.NodeID{1},
 			DisableBalancing: true, DedupRetention: config.Duration(time.Hour),
 		})

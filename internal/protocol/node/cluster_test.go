@@ -99,7 +99,7 @@ func newClusterConfig() *config.Cluster {
 	return &config.Cluster{
 		Nodes:             []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}},
 		ID:                "test",
-		Placement:         placement.Table{PartitionCount: 2, NamedGroups: map[string]group.ID{"home": 0}},
+		Placement:         placement.Table{RootPartitionCount: 2, NamedGroups: map[string]group.ID{"home": 0}},
 		PartitionReplicas: [][]group.NodeID{{1, 2, 3}, {4, 2, 3}},
 		DisableBalancing:  true,
 		ControlReplicas:   []group.NodeID{5, 1, 2},
@@ -132,7 +132,7 @@ func (m *machine) startProcess() {
 	options := storage.Options{Disk: m.disk, Runtime: m.process, Limits: storage.GetSmallLimits()}
 	if c.hasRestartMarkers {
 		if m.markerRegion == nil {
-			m.markerRegion = make([]byte, restartmarker.GetSize(c.config.Placement.PartitionCount))
+			m.markerRegion = make([]byte, restartmarker.GetSize(c.config.Placement.GetPartitionCount()))
 		}
 		options.RestartMarker = restartmarker.Open(m.markerRegion, m.id.String())
 	}

@@ -16,7 +16,7 @@ import (
 // countColdStartBytes returns the bytes that partitions send each other from a power loss until every node is ready.
 func countColdStartBytes(t *testing.T, partitionCount int) (byteCount int) {
 	cluster := newClusterConfig()
-	cluster.Placement.PartitionCount, cluster.PartitionReplicas, cluster.ControlReplicas = partitionCount, nil, nil
+	cluster.Placement.RootPartitionCount, cluster.PartitionReplicas, cluster.ControlReplicas = partitionCount, nil, nil
 	topology.PlaceReplicas(cluster, 3, 3)
 	c := startConfiguredCluster(t, 1, cluster)
 	c.observeMessage = func(_, _ group.NodeID, message network.Message) {

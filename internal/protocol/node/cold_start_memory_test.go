@@ -41,7 +41,7 @@ func TestColdStartLeavesLittleMemoryForEachPairOfPartitions(t *testing.T) {
 	packages := []string{"partition/channel", "core/channels", "core/lineage"}
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	c, cluster := &archivedCluster{}, newClusterConfig()
-	cluster.Placement.PartitionCount, cluster.PartitionReplicas, cluster.ControlReplicas = partitionCount, nil, nil
+	cluster.Placement.RootPartitionCount, cluster.PartitionReplicas, cluster.ControlReplicas = partitionCount, nil, nil
 	topology.PlaceReplicas(cluster, 1, 1)
 	c.startWithArchive(t, cluster)
 	baseByteCount := sumLiveBytes(packages...)

@@ -18,7 +18,7 @@ func TestGroupsThatAreDegradedTogetherWriteTheirCheckpointsInTurn(t *testing.T) 
 	t.Parallel()
 	const partitionCount = 20
 	cluster := newClusterConfig()
-	cluster.ProtocolVersion, cluster.Placement.PartitionCount = newRegionConfig().ProtocolVersion, partitionCount
+	cluster.ProtocolVersion, cluster.Placement.RootPartitionCount = newRegionConfig().ProtocolVersion, partitionCount
 	cluster.Nodes = []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}}
 	cluster.PartitionReplicas, cluster.ControlReplicas = nil, nil
 	topology.PlaceReplicas(cluster, 3, 3)

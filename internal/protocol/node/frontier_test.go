@@ -81,7 +81,7 @@ func TestFrontierReachesEveryLeaderOfALargeClusterWithLittleGossip(t *testing.T)
 	c := &archivedCluster{isFailing: func(group.NodeID) bool { return true }}
 	c.startWithArchive(t, newLargeClusterConfig())
 	c.scheduler.RunFor(time.Second)
-	require.Equal(t, c.config.Placement.PartitionCount, c.countLaggingLeaders())
+	require.Equal(t, c.config.Placement.GetPartitionCount(), c.countLaggingLeaders())
 
 	var frontierBytes, gossipBytes int
 	c.observeMessage = func(_, _ group.NodeID, message network.Message) {
@@ -221,7 +221,7 @@ func (c *archivedCluster) runCommandsAt(commandsPerSecond int, homes []string, d
 // startManyPartitions returns a cluster of three nodes, and a home on each partition.
 func startManyPartitions(t *testing.T, partitionCount, replicaCount int) (*archivedCluster, []string) {
 	cluster := &config.Cluster{
-		ID: "test", Placement: placement.Table{PartitionCount: partitionCount}, DedupRetention: config.Duration(time.Hour),
+		ID: "test", Placement: placement.Table{RootPartitionCount: partitionCount}, DedupRetention: config.Duration(time.Hour),
 		Nodes: []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}},
 	}
 	topology.PlaceReplicas(cluster, replicaCount, replicaCount)

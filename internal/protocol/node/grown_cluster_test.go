@@ -15,7 +15,7 @@ import (
 
 func TestFounderOfAGrownClusterNeedsPeersToTrustItsClock(t *testing.T) {
 	c := startConfiguredCluster(t, 1, &config.Cluster{
-		ID: "test", Nodes: []config.Peer{{ID: 1, URL: "http://127.0.0.1:1"}}, Placement: placement.Table{PartitionCount: 1},
+		ID: "test", Nodes: []config.Peer{{ID: 1, URL: "http://127.0.0.1:1"}}, Placement: placement.Table{RootPartitionCount: 1},
 		PartitionReplicas: [][]group.NodeID{{1}}, ControlReplicas: []group.NodeID{1},
 		DedupRetention: config.Duration(time.Hour),
 	})

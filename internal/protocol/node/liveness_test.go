@@ -56,7 +56,7 @@ func TestTokenLeaseNeedsHalfOfTheControlGroupOrMostNodes(t *testing.T) {
 }
 
 func TestEveryNodeKnowsWhichAreDownBeyondItsNeighbors(t *testing.T) {
-	cluster := &config.Cluster{ID: "test", Placement: placement.Table{PartitionCount: 2}, DedupRetention: config.Duration(time.Hour)}
+	cluster := &config.Cluster{ID: "test", Placement: placement.Table{RootPartitionCount: 2}, DedupRetention: config.Duration(time.Hour)}
 	expected := map[group.NodeID]bool{}
 	for id := group.NodeID(1); id <= 30; id++ {
 		cluster.Nodes, expected[id] = append(cluster.Nodes, config.Peer{ID: id}), true

@@ -176,7 +176,7 @@ func New(configuration Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the stored frontier: %w", err)
 	}
-	n := &Node{config: configuration, creationTime: configuration.Runtime.GetElapsed(), directory: directory.New(configuration.Cluster.Placement.PartitionCount)}
+	n := &Node{config: configuration, creationTime: configuration.Runtime.GetElapsed(), directory: directory.New(configuration.Cluster.Placement.GetPartitionCount())}
 	n.roundTrips = roundtrip.NewTable(n.config.Runtime.GetElapsed)
 	n.ranking.RoundTrips = n.roundTrips
 	n.ticker = tick.New(n.config.Runtime.NewSharedLoop("tick"), n.config.Network)
@@ -185,7 +185,7 @@ func New(configuration Config) (*Node, error) {
 	}
 	routerLoop := n.config.Runtime.NewLoop("router")
 	n.router = router.New(n.config.ID, routerLoop, n.config.Network, n.directory)
-	n.indexQueries = &indexquery.Coordinator{Loop: routerLoop, PartitionCount: n.config.Cluster.Placement.PartitionCount, Route: n.routeAfterArchiveCheck}
+	n.indexQueries = &indexquery.Coordinator{Loop: routerLoop, PartitionCount: n.config.Cluster.Placement.GetPartitionCount(), Route: n.routeAfterArchiveCheck}
 	n.router.RoundTrips = n.roundTrips
 	n.router.FindNearFollower = neighborhood{n.config.ID, n.roundTrips, n.topology.Load, n.GetLiveness}.findNearFollower
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")

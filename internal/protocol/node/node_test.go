@@ -88,7 +88,7 @@ func TestNodeThatMissedAColdStartIsNotReadyUntilItRejoins(t *testing.T) {
 	nodes := []group.NodeID{1, 2, 3, 4, 5}
 	c := startConfiguredCluster(t, 1, &config.Cluster{
 		ID: "test", Nodes: []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}},
-		Placement: placement.Table{PartitionCount: 1}, DedupRetention: config.Duration(time.Hour),
+		Placement: placement.Table{RootPartitionCount: 1}, DedupRetention: config.Duration(time.Hour),
 		PartitionReplicas: [][]group.NodeID{nodes}, ControlReplicas: nodes, DisableBalancing: true,
 	})
 	c.scheduler.RunFor(time.Second)

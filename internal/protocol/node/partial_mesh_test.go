@@ -15,7 +15,7 @@ import (
 
 func newPartialMeshConfig(partitionCount int) *config.Cluster {
 	cluster := &config.Cluster{
-		ID: "test", Placement: placement.Table{PartitionCount: partitionCount}, DedupRetention: config.Duration(time.Hour), DisableBalancing: true,
+		ID: "test", Placement: placement.Table{RootPartitionCount: partitionCount}, DedupRetention: config.Duration(time.Hour), DisableBalancing: true,
 	}
 	for id := group.NodeID(1); id <= 15; id++ {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: id, URL: fmt.Sprint("url-", id)})

@@ -45,7 +45,7 @@ func getZone(id group.NodeID) string { return string(rune('a' + (id-1)%3)) }
 func newRegionConfig() *config.Cluster {
 	cluster := &config.Cluster{
 		ID: "test", ProtocolVersion: version.Fourth, DedupRetention: config.Duration(time.Hour),
-		Placement: placement.Table{PartitionCount: regionPartitionCount, NamedGroups: map[string]group.ID{"home": 0, "other": 1}},
+		Placement: placement.Table{RootPartitionCount: regionPartitionCount, NamedGroups: map[string]group.ID{"home": 0, "other": 1}},
 	}
 	for id := group.NodeID(1); id <= 9; id++ {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: id, Zone: getZone(id)})

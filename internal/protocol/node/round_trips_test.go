@@ -21,7 +21,7 @@ func startTwoPartitionCluster(t *testing.T, protocolVersion uint32, dedupRetenti
 	c := startConfiguredCluster(t, 1, &config.Cluster{
 		ID: "test", ProtocolVersion: protocolVersion, DisableBalancing: true, DedupRetention: config.Duration(dedupRetention),
 		Nodes:             []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}},
-		Placement:         placement.Table{PartitionCount: 2, NamedGroups: map[string]group.ID{"home": 0, "other": 1}},
+		Placement:         placement.Table{RootPartitionCount: 2, NamedGroups: map[string]group.ID{"home": 0, "other": 1}},
 		PartitionReplicas: [][]group.NodeID{{1, 2, 3, 4, 5}, {2, 1, 3, 4, 5}}, ControlReplicas: []group.NodeID{5, 1, 2},
 	})
 	c.deployTwoPartitionModule()

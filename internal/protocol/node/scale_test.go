@@ -19,7 +19,7 @@ import (
 var nodeCount = flag.Int("node-count", 60, "number of simulated nodes of TestLargeCluster")
 
 func newLargeClusterConfig() *config.Cluster {
-	cluster := &config.Cluster{ID: "test", Placement: placement.Table{PartitionCount: *nodeCount * 64 / 300}, DedupRetention: config.Duration(time.Hour)}
+	cluster := &config.Cluster{ID: "test", Placement: placement.Table{RootPartitionCount: *nodeCount * 64 / 300}, DedupRetention: config.Duration(time.Hour)}
 	for index := range *nodeCount {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), Zone: fmt.Sprint(index % 3)})
 	}
@@ -100,7 +100,7 @@ func TestLargeClusterLearnsTheSuccessorsOfAZoneWithLittleGossip(t *testing.T) {
 			survivors = append(survivors, m)
 		}
 	}
-	for partition := range group.ID(cluster.Placement.PartitionCount) {
+	for partition := range group.ID(cluster.Placement.GetPartitionCount()) {
 		for _, m := range survivors {
 			c.waitUntil(func() bool { return m.GetLeader(partition) != 0 && m.GetLeader(partition)%3 != failedZone })
 		}

@@ -136,7 +136,7 @@ func spreadSuccessors(partitions []*wire.GroupPlacement) {
 // either count.
 func PlaceReplicas(cluster *config.Cluster, replicaCount, controlReplicaCount int) {
 	t := ConvertConfig(cluster)
-	p, partitionCount := newPlacer(t, acceptAnyNode), cluster.Placement.PartitionCount
+	p, partitionCount := newPlacer(t, acceptAnyNode), cluster.Placement.GetPartitionCount()
 	for index, placement := range t.Groups {
 		count := replicaCount
 		if index == partitionCount {

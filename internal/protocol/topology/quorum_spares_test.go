@@ -88,7 +88,7 @@ func TestFurtherZonesKeepTheirReplicas(t *testing.T) {
 	for _, replicaCount := range []int{3, 5, 7} {
 		for nodeCount := max(replicaCount, 4); nodeCount <= 16; nodeCount++ {
 			for zoneCount := 3; zoneCount <= min(nodeCount, 6); zoneCount++ {
-				cluster := &config.Cluster{Placement: placement.Table{PartitionCount: 16}}
+				cluster := &config.Cluster{Placement: placement.Table{RootPartitionCount: 16}}
 				for index := range nodeCount {
 					cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), Zone: fmt.Sprint(index % zoneCount)})
 				}

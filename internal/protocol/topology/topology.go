@@ -27,7 +27,7 @@ func ConvertConfig(cluster *config.Cluster) *wire.Topology {
 		t.Nodes = append(t.Nodes, &wire.TopologyNode{Id: uint32(peer.ID), Url: peer.URL, Zone: peer.Zone})
 	}
 	slices.SortFunc(t.Nodes, func(a, b *wire.TopologyNode) int { return cmp.Compare(a.Id, b.Id) })
-	partitionCount := cluster.Placement.PartitionCount
+	partitionCount := cluster.Placement.GetPartitionCount()
 	for index := range partitionCount + 1 {
 		replicas := EncodeNodeIDs(cluster.GetReplicas(GetGroupID(index, partitionCount)))
 		t.Groups = append(t.Groups, &wire.GroupPlacement{Replicas: replicas, Target: slices.Clone(replicas)})

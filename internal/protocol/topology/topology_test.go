@@ -29,7 +29,7 @@ func newTestCluster(t *testing.T, nodeCount, partitionCount int) *testCluster {
 }
 
 func newClusterWithReplicas(t *testing.T, nodeCount, partitionCount, replicaCount int) *testCluster {
-	cluster := &config.Cluster{Placement: placement.Table{PartitionCount: partitionCount}}
+	cluster := &config.Cluster{Placement: placement.Table{RootPartitionCount: partitionCount}}
 	for index := range nodeCount {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), URL: fmt.Sprint(index + 1), Zone: fmt.Sprint(index * 3 / nodeCount)})
 	}

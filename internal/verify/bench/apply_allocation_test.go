@@ -67,7 +67,7 @@ func TestOrdinaryCommandAllocatesNothing(t *testing.T) {
 	require.NoError(t, err)
 	loader, store := sandbox.NewLoader(sandbox.Options{}), &freezableStore{Store: kvtest.NewStore()}
 	t.Cleanup(loader.Close)
-	machine, err := core.Open(core.Config{Placement: &placement.Table{PartitionCount: 1}, Store: store, Loader: loader}, 0)
+	machine, err := core.Open(core.Config{Placement: &placement.Table{RootPartitionCount: 1}, Store: store, Loader: loader}, 0)
 	require.NoError(t, err)
 
 	entry := &corepb.Entry{Version: version.Supported.Newest, UnixNanos: unixNanos, DedupRetentionNanos: int64(time.Hour), Seed: make([]byte, 32)}

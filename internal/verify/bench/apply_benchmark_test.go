@@ -97,7 +97,7 @@ func newApplyNode(b *testing.B, table *placement.Table, loader execution.Loader)
 		require.NoError(b, device.Close())
 	})
 	n := &applyNode{b: b, directory: directory, store: store, loop: loops.NewLoop("apply")}
-	for id := range group.ID(table.PartitionCount) {
+	for id := range group.ID(table.GetPartitionCount()) {
 		_, state := store.OpenGroup(id, n.loop, n.loop)
 		counted := countingStore{state.GetOverlay(), &n.counts}
 		machine, err := core.Open(core.Config{Partition: id, Placement: table, Store: counted, Loader: loader}, 0)
@@ -183,7 +183,7 @@ type recordingLeader struct {
 func newLogRecorder(b *testing.B, table *placement.Table, loader execution.Loader, directories ...string) *logRecorder {
 	r := &logRecorder{applyNode: newApplyNode(b, table, loader), table: table, modules: map[string]*schema.Module{}}
 	r.commandsPerRound = defaultCommandsPerRound
-	for range table.PartitionCount {
+	for range table.GetPartitionCount() {
 		r.leaders = append(r.leaders, recordingLeader{sentSequences: map[group.ID]uint64{}})
 	}
 	for _, directory := range directories {
@@ -348,7 +348,7 @@ func BenchmarkApply(b *testing.B) {
 func newApplyCluster(b *testing.B, partitionCount int) (*placement.Table, execution.Loader) {
 	loader := sandbox.NewLoader(sandbox.Options{})
 	b.Cleanup(loader.Close)
-	table := &placement.Table{PartitionCount: partitionCount, NamedGroups: map[string]group.ID{}}
+	table := &placement.Table{RootPartitionCount: partitionCount, NamedGroups: map[string]group.ID{}}
 	for index := range 64 {
 		table.NamedGroups[fmt.Sprintf("r%02d", index)] = group.ID(index % partitionCount)
 	}

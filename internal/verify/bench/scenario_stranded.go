@@ -102,7 +102,7 @@ func isolateReplicas(cluster *config.Cluster, replicaCount int) {
 		return nodes
 	}
 	cluster.ControlReplicas, cluster.DisableBalancing = listSharedNodes(0), true
-	cluster.PartitionReplicas = make([][]group.NodeID, cluster.Placement.PartitionCount)
+	cluster.PartitionReplicas = make([][]group.NodeID, cluster.Placement.GetPartitionCount())
 	for partition := range cluster.PartitionReplicas {
 		cluster.PartitionReplicas[partition] = listSharedNodes(partition)
 	}

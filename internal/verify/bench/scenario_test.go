@@ -62,7 +62,7 @@ func TestStrandedSummarySeparatesLocksAndUnrelatedCommands(t *testing.T) {
 
 func TestDedicatedNodesHoldAMajorityOfOnePartitionOnly(t *testing.T) {
 	for _, replicaCount := range []int{3, 4, 5} {
-		cluster := config.Cluster{Placement: placement.Table{PartitionCount: 8}}
+		cluster := config.Cluster{Placement: placement.Table{RootPartitionCount: 8}}
 		isolateReplicas(&cluster, replicaCount)
 		for _, failedPartition := range []int{hotPartition, busyHomePartition} {
 			pausedNodes := listDedicatedNodes(failedPartition, replicaCount)

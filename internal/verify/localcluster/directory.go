@@ -283,6 +283,6 @@ func (c *Cluster) loadNodeConfigs(directory string) ([]*config.Node, error) {
 		nodeConfigs = append(nodeConfigs, nodeConfig)
 	}
 	c.authorityPath = nodeConfigs[0].TLS.AuthorityFile
-	c.PartitionCount = nodeConfigs[0].Cluster.Placement.PartitionCount
+	c.PartitionCount = nodeConfigs[0].Cluster.Placement.GetPartitionCount()
 	return nodeConfigs, nil
 }

@@ -114,7 +114,7 @@ func (o *Options) checkConflicts(existing *config.Cluster, nodeCount, basePort i
 	replicaCount := cmp.Or(len(existing.GetReplicas(0)), o.ReplicaCount)
 	err := errors.Join(
 		checkConflict("nodes", o.NodeCount, nodeCount),
-		checkConflict("partitions", o.PartitionCount, existing.Placement.PartitionCount),
+		checkConflict("partitions", o.PartitionCount, existing.Placement.GetPartitionCount()),
 		checkConflict("replicas", o.ReplicaCount, replicaCount),
 		checkConflict("dedup-retention", o.DedupRetention, time.Duration(existing.DedupRetention)),
 		checkConflict("base-port", o.BasePort, basePort),

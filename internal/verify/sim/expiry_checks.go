@@ -110,7 +110,7 @@ func (e *expiryWorkload) verifyExpiry() {
 
 // emitExpiringKey pays one claim under a floor and protocol 5. A loss of history may have discarded all other such claims.
 func (e *expiryWorkload) emitExpiringKey() {
-	for partition := range group.ID(e.cluster.Placement.PartitionCount) {
+	for partition := range group.ID(e.cluster.Placement.GetPartitionCount()) {
 		e.waitForSuccess(e.createSetting(partition, time.Minute, e.getCalendarDay(0)))
 	}
 	e.runCommand("submit_claim", fmt.Sprintf(
@@ -143,7 +143,7 @@ func (e *expiryWorkload) getExpiryStatus(partition int) *wire.ExpiryStatus {
 // expireClaims returns after two passes on each partition, of which the second finds the dependents that the first has deferred.
 func (e *expiryWorkload) expireClaims(floor time.Time) {
 	for range 2 {
-		for partition := range group.ID(e.cluster.Placement.PartitionCount) {
+		for partition := range group.ID(e.cluster.Placement.GetPartitionCount()) {
 			e.waitForSuccess(e.createSetting(partition, time.Minute, floor))
 			e.waitUntil("an expiry pass", func() bool {
 				status := e.getExpiryStatus(int(partition))
@@ -237,7 +237,7 @@ func (e *expiryWorkload) verifyHoldAfterKeyExpiry() {
 		e.require(e.runQuery("get_claim", request, &struct{}{}) == "unknown_claim" || e.hasLostPayout(claim), "expiry: the claim %s is still there", request)
 	}
 	var keyCount uint64
-	for partition := range e.cluster.Placement.PartitionCount {
+	for partition := range e.cluster.Placement.GetPartitionCount() {
 		keyCount += e.getExpiryStatus(partition).ExpiredKeyCount
 	}
 	e.require(keyCount > 0, "expiry: no effect key has expired")

@@ -101,7 +101,7 @@ func (s *simulation) startFeedConsumers() {
 			}
 		}
 	}
-	for partition := range group.ID(s.cluster.Placement.PartitionCount) {
+	for partition := range group.ID(s.cluster.Placement.GetPartitionCount()) {
 		c := &feedConsumer{simulation: s, partition: partition, tables: tables}
 		s.waitForSuccess(c.createEnableRequest())
 		s.feedConsumers = append(s.feedConsumers, c)

@@ -233,7 +233,7 @@ func (j *jobWorkload) finishJobs() {
 			}
 			idleCount = 0
 		}
-		for partition := range j.cluster.Placement.PartitionCount {
+		for partition := range j.cluster.Placement.GetPartitionCount() {
 			if slices.ContainsFunc(j.getPartitionStatus(partition).GetSends().GetSubqueues(), func(queue *wire.Subqueue) bool {
 				return queue.ReceiverModule == billingModule
 			}) {

@@ -100,7 +100,7 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 	s.cluster = &config.Cluster{
 		ProtocolVersion: protocolVersion,
 		ID:              "simulated", DisableBalancing: true, DedupRetention: config.Duration(dedupRetention), Gateways: []config.Gateway{gateway},
-		Placement: placement.Table{PartitionCount: drawElement(s.random, 3, 3, 4), NamedGroups: map[string]group.ID{}},
+		Placement: placement.Table{RootPartitionCount: drawElement(s.random, 3, 3, 4), NamedGroups: map[string]group.ID{}},
 	}
 	drawReplicas := func() (replicas []group.NodeID) {
 		for _, index := range s.random.Perm(nodeCount)[:replicaCount] {
@@ -109,7 +109,7 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 		return replicas
 	}
 	s.cluster.ControlReplicas = drawReplicas()
-	for range s.cluster.Placement.PartitionCount {
+	for range s.cluster.Placement.GetPartitionCount() {
 		s.cluster.PartitionReplicas = append(s.cluster.PartitionReplicas, drawReplicas())
 	}
 	s.operator.enableMoves(nodeCount > replicaCount)
@@ -130,7 +130,7 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 		m := &machine{simulation: s, id: group.NodeID(index + 1), syncDelay: syncDelay, clockError: s.drawDuration(2*maxClockError) - maxClockError}
 		m.installDisk(simdisk.New(s.Scheduler))
 		m.signers = []*audit.Signer{s.keys.GetSigner(m.id)}
-		m.markerRegion = make([]byte, restartmarker.GetSize(s.cluster.Placement.PartitionCount))
+		m.markerRegion = make([]byte, restartmarker.GetSize(s.cluster.Placement.GetPartitionCount()))
 		s.machines, s.cluster.Nodes = append(s.machines, m), append(s.cluster.Nodes, config.Peer{ID: m.id, Zone: s.regions.getZone(m.id)})
 	}
 	s.logger.Info("cluster", "mode", s.mode, "config", fmt.Sprintf("%+v", *s.cluster), "sync_delay", syncDelay)

@@ -52,7 +52,7 @@ func (m *machine) hostsAllItsVotes() bool {
 	isHosted := func(id group.ID) bool {
 		return !slices.Contains(s.getVoters(id), m.id) || slices.ContainsFunc(reports, func(report node.ReplicaReport) bool { return report.Group == id })
 	}
-	for partition := range s.cluster.Placement.PartitionCount {
+	for partition := range s.cluster.Placement.GetPartitionCount() {
 		if !isHosted(group.ID(partition)) {
 			return false
 		}

@@ -81,7 +81,7 @@ func (o *operator) applyOperation(partition group.ID, operation *wire.EffectOper
 }
 
 func (o *operator) applyToAllPartitions(operation *wire.EffectOperation) {
-	for partition := range group.ID(o.cluster.Placement.PartitionCount) {
+	for partition := range group.ID(o.cluster.Placement.GetPartitionCount()) {
 		o.applyOperation(partition, operation)
 	}
 }

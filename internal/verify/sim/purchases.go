@@ -226,7 +226,7 @@ func (p *purchaseWorkload) verifyPurchases() {
 	if len(p.codeHashes) == 0 {
 		return
 	}
-	for partition := range p.cluster.Placement.PartitionCount {
+	for partition := range p.cluster.Placement.GetPartitionCount() {
 		p.waitForSuccess(p.createPurchaseSetting(group.ID(partition), purchaseRetention))
 	}
 	for index := range buyerCount * purchaseIDCount {

@@ -285,7 +285,7 @@ func (r *regions) returnWithoutStall() {
 
 func (r *regions) listGroups() []group.ID {
 	ids := []group.ID{group.ControlID}
-	for partition := range group.ID(r.cluster.Placement.PartitionCount) {
+	for partition := range group.ID(r.cluster.Placement.GetPartitionCount()) {
 		ids = append(ids, partition)
 	}
 	return ids

@@ -234,7 +234,7 @@ func (o *operator) foundSuccessor(cut *backup.Cut, clusterID string) {
 }
 
 func (s *simulation) hasArchivedPartition() bool {
-	for partition := range group.ID(s.cluster.Placement.PartitionCount) {
+	for partition := range group.ID(s.cluster.Placement.GetPartitionCount()) {
 		if _, err := s.archive.ReadLineage(context.Background(), partition, 0); err == nil {
 			return true
 		}
@@ -301,7 +301,7 @@ func (s *simulation) waitForCatalog() {
 				activeCodeHashes[module.Name] = module.ActiveCodeHash
 			}
 		}
-		for partition := range s.cluster.Placement.PartitionCount {
+		for partition := range s.cluster.Placement.GetPartitionCount() {
 			if !maps.EqualFunc(activeCodeHashes, s.getPartitionStatus(partition).ActiveCodeHashes, bytes.Equal) {
 				return false
 			}

@@ -48,7 +48,7 @@ func (w *workload) isLostByLastRollback(c *claim) bool {
 }
 
 func (o *operator) releaseHolds() {
-	for partition := range o.cluster.Placement.PartitionCount {
+	for partition := range o.cluster.Placement.GetPartitionCount() {
 		o.waitUntil("the end of the payment hold", func() bool {
 			return !slices.ContainsFunc(o.getPartitionStatus(partition).Outboxes, func(outbox *wire.OutboxState) bool {
 				if outbox.Hold != nil {
@@ -62,7 +62,7 @@ func (o *operator) releaseHolds() {
 
 // endReconciliation tries once, since protocol 2 refuses it during a backlog.
 func (o *operator) endReconciliation() {
-	for partition := range group.ID(o.cluster.Placement.PartitionCount) {
+	for partition := range group.ID(o.cluster.Placement.GetPartitionCount()) {
 		response := o.waitForResponse(drawElement(o.random, o.machines...), wrapOperation(partition, &wire.EffectOperation{
 			OperationId: o.generateID(0), Action: wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION, Gateway: gatewayName,
 		}))

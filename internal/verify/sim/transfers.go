@@ -47,7 +47,7 @@ func (t *transferWorkload) startTransfers() {
 		command.Id = t.generateID(0)
 		t.recordTransferReceipt(request, t.waitForSuccess(wrapCommand(command)))
 	}
-	for partition := range t.cluster.Placement.PartitionCount {
+	for partition := range t.cluster.Placement.GetPartitionCount() {
 		t.counts[counterBlockedSend] += t.getPartitionStatus(partition).GetSends().GetBlockedCount()
 	}
 	t.scheduleTransferOperation()
@@ -138,7 +138,7 @@ func (t *transferWorkload) checkTransfers() error {
 	t.waitUntil("the delivery of all sends and timers", func() bool {
 		var queues []*wire.SendQueueState
 		executedCount, t.load.DiscardedEntryCount = 0, 0
-		for partition := range t.cluster.Placement.PartitionCount {
+		for partition := range t.cluster.Placement.GetPartitionCount() {
 			queues = append(queues, t.getPartitionStatus(partition).GetSends())
 			executedCount += queues[partition].GetExecutedCount()
 			t.load.DiscardedEntryCount += int64(queues[partition].GetDiscardedCount())

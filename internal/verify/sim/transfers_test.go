@@ -32,7 +32,7 @@ func TestTimedOutDeploymentDoesNotReplaceTheVerifiedReceiver(t *testing.T) {
 		s.waitForResponse(s.operator.drawMachine(), wrapCommand(command))
 	}
 	s.runFor(time.Second)
-	for partition := range s.cluster.Placement.PartitionCount {
+	for partition := range s.cluster.Placement.GetPartitionCount() {
 		require.Zero(t, s.getPartitionStatus(partition).GetSends().GetFailedCount())
 	}
 }

@@ -48,7 +48,7 @@ type client struct {
 }
 
 func (s *simulation) drawPartition() group.ID {
-	return group.ID(s.random.IntN(s.cluster.Placement.PartitionCount))
+	return group.ID(s.random.IntN(s.cluster.Placement.GetPartitionCount()))
 }
 
 // placeEntities puts family 0 on one partition, and every other entity on a random one.

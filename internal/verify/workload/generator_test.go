@@ -14,7 +14,7 @@ import (
 )
 
 func newPlacement(partitionCount int) Placement {
-	table := placement.Table{PartitionCount: partitionCount, NamedGroups: map[string]group.ID{}}
+	table := placement.Table{RootPartitionCount: partitionCount, NamedGroups: map[string]group.ID{}}
 	for index := range namedGroupCount {
 		table.NamedGroups[fmt.Sprintf("r%02d", index)] = group.ID(index % partitionCount)
 	}

@@ -30,7 +30,7 @@ const (
 	PartitionCount = 3
 )
 
-var placementTable = placement.Table{PartitionCount: PartitionCount, NamedGroups: map[string]group.ID{"r00": 0, "r01": 1, "r02": 2}}
+var placementTable = placement.Table{RootPartitionCount: PartitionCount, NamedGroups: map[string]group.ID{"r00": 0, "r01": 1, "r02": 2}}
 
 // Cluster is a set of nodes with the module of schematest.NewManifest.
 type Cluster struct {

@@ -69,7 +69,7 @@ func (d *Driver) RequestPeerTails() {
 		return
 	}
 	channels := d.getTailMachine().GetChannels()
-	for peer := range group.ID(d.Cluster.Placement.PartitionCount) {
+	for peer := range group.ID(d.Cluster.Placement.GetPartitionCount()) {
 		position := channels.GetPeerPosition(peer)
 		if position.Index == 0 || d.GetLeader(peer) != 0 || d.Frontier.CoversPosition(position) {
 			continue
