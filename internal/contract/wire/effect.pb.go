@@ -421,8 +421,12 @@ type Intent struct {
 	Trace *TraceContext `protobuf:"bytes,70,opt,name=trace,proto3" json:"trace,omitempty"`
 	// From protocol 5: no row of entity with this time or a later one expires until the intent and its payment have finished.
 	AwaitedUnixSeconds int64 `protobuf:"zigzag64,90,opt,name=awaited_unix_seconds,json=awaitedUnixSeconds,proto3" json:"awaited_unix_seconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From protocol 6: the store keys of the rows of entity that the run has accessed, and that expire only as dependents.
+	// They stay for as long. has_awaited_row_keys is false if the run did not list them.
+	AwaitedRowKeys    [][]byte `protobuf:"bytes,91,rep,name=awaited_row_keys,json=awaitedRowKeys,proto3" json:"awaited_row_keys,omitempty"`
+	HasAwaitedRowKeys bool     `protobuf:"varint,92,opt,name=has_awaited_row_keys,json=hasAwaitedRowKeys,proto3" json:"has_awaited_row_keys,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
@@ -656,6 +660,20 @@ func (x *Intent) GetAwaitedUnixSeconds() int64 {
 		return x.AwaitedUnixSeconds
 	}
 	return 0
+}
+
+func (x *Intent) GetAwaitedRowKeys() [][]byte {
+	if x != nil {
+		return x.AwaitedRowKeys
+	}
+	return nil
+}
+
+func (x *Intent) GetHasAwaitedRowKeys() bool {
+	if x != nil {
+		return x.HasAwaitedRowKeys
+	}
+	return false
 }
 
 // CausePeriod is the log time in which consecutive steps that led to a send or an intent were due or ran.
@@ -1840,7 +1858,7 @@ var File_internal_contract_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"#internal/contract/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a#internal/contract/wire/expiry.proto\x1a%internal/contract/wire/matching.proto\x1a\"internal/contract/wire/trace.proto\"\xf5\b\n" +
+	"quorate.v1\x1a#internal/contract/wire/expiry.proto\x1a%internal/contract/wire/matching.proto\x1a\"internal/contract/wire/trace.proto\"\xd0\t\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1873,7 +1891,9 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x10previous_outcome\x184 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\x0fpreviousOutcome\x12\x17\n" +
 	"\ais_lost\x185 \x01(\bR\x06isLost\x12.\n" +
 	"\x05trace\x18F \x01(\v2\x18.quorate.v1.TraceContextR\x05trace\x120\n" +
-	"\x14awaited_unix_seconds\x18Z \x01(\x12R\x12awaitedUnixSeconds\"^\n" +
+	"\x14awaited_unix_seconds\x18Z \x01(\x12R\x12awaitedUnixSeconds\x12(\n" +
+	"\x10awaited_row_keys\x18[ \x03(\fR\x0eawaitedRowKeys\x12/\n" +
+	"\x14has_awaited_row_keys\x18\\ \x01(\bR\x11hasAwaitedRowKeys\"^\n" +
 	"\vCausePeriod\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12%\n" +
 	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\xc8\x03\n" +

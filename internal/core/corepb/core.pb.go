@@ -153,6 +153,61 @@ func (OutcomeStatus) EnumDescriptor() ([]byte, []int) {
 	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{1}
 }
 
+// DeletionVeto is the reason for which a partition keeps the rows of an OwnerDeletion.
+type DeletionVeto int32
+
+const (
+	DeletionVeto_DELETION_VETO_UNSPECIFIED DeletionVeto = 0
+	// The next attempt tries again.
+	DeletionVeto_DELETION_VETO_BUSY DeletionVeto = 1
+	// The next pass tries again.
+	DeletionVeto_DELETION_VETO_KEPT           DeletionVeto = 2
+	DeletionVeto_DELETION_VETO_HANDLER_FAILED DeletionVeto = 3
+)
+
+// Enum value maps for DeletionVeto.
+var (
+	DeletionVeto_name = map[int32]string{
+		0: "DELETION_VETO_UNSPECIFIED",
+		1: "DELETION_VETO_BUSY",
+		2: "DELETION_VETO_KEPT",
+		3: "DELETION_VETO_HANDLER_FAILED",
+	}
+	DeletionVeto_value = map[string]int32{
+		"DELETION_VETO_UNSPECIFIED":    0,
+		"DELETION_VETO_BUSY":           1,
+		"DELETION_VETO_KEPT":           2,
+		"DELETION_VETO_HANDLER_FAILED": 3,
+	}
+)
+
+func (x DeletionVeto) Enum() *DeletionVeto {
+	p := new(DeletionVeto)
+	*p = x
+	return p
+}
+
+func (x DeletionVeto) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DeletionVeto) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_core_corepb_core_proto_enumTypes[2].Descriptor()
+}
+
+func (DeletionVeto) Type() protoreflect.EnumType {
+	return &file_internal_core_corepb_core_proto_enumTypes[2]
+}
+
+func (x DeletionVeto) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DeletionVeto.Descriptor instead.
+func (DeletionVeto) EnumDescriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{2}
+}
+
 // Hop is the leg of a channel batch that travels through a follower, the relay.
 type Hop int32
 
@@ -196,11 +251,11 @@ func (x Hop) String() string {
 }
 
 func (Hop) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_corepb_core_proto_enumTypes[2].Descriptor()
+	return file_internal_core_corepb_core_proto_enumTypes[3].Descriptor()
 }
 
 func (Hop) Type() protoreflect.EnumType {
-	return &file_internal_core_corepb_core_proto_enumTypes[2]
+	return &file_internal_core_corepb_core_proto_enumTypes[3]
 }
 
 func (x Hop) Number() protoreflect.EnumNumber {
@@ -209,7 +264,7 @@ func (x Hop) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hop.Descriptor instead.
 func (Hop) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{3}
 }
 
 // Entry is the data of one Raft entry: everything that apply depends on.
@@ -1880,7 +1935,9 @@ type Attempt struct {
 	// From protocol 4: those of the last partition along the route, which has adopted those of the earlier ones.
 	ExpiryFloors []*ExpiryFloor `protobuf:"bytes,240,rep,name=expiry_floors,json=expiryFloors,proto3" json:"expiry_floors,omitempty"`
 	// From protocol 4: those of a query.
-	IndexInputs   *wire.IndexInputs `protobuf:"bytes,250,opt,name=index_inputs,json=indexInputs,proto3" json:"index_inputs,omitempty"`
+	IndexInputs *wire.IndexInputs `protobuf:"bytes,250,opt,name=index_inputs,json=indexInputs,proto3" json:"index_inputs,omitempty"`
+	// From protocol 6. If it is set, command has only its module.
+	Expiry        *ExpiryTransaction `protobuf:"bytes,260,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2051,6 +2108,13 @@ func (x *Attempt) GetExpiryFloors() []*ExpiryFloor {
 func (x *Attempt) GetIndexInputs() *wire.IndexInputs {
 	if x != nil {
 		return x.IndexInputs
+	}
+	return nil
+}
+
+func (x *Attempt) GetExpiry() *ExpiryTransaction {
+	if x != nil {
+		return x.Expiry
 	}
 	return nil
 }
@@ -3627,7 +3691,157 @@ func (x *ExpiryFloor) GetExpiringNames() []string {
 	return nil
 }
 
-// DependentMark names one dependent row as it was before its owner was deleted. From protocol 5.
+// ExpiryTransaction deletes each of its owners with all its dependents, or keeps them all. From protocol 6.
+type ExpiryTransaction struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Deletions []*OwnerDeletion       `protobuf:"bytes,1,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	// Those of the home when the first attempt began.
+	Epoch              uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PeerFenceUnixNanos int64  `protobuf:"varint,3,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
+	// The attempt has waited for a lock on the partition that holds it.
+	HasWaited     bool `protobuf:"varint,4,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryTransaction) Reset() {
+	*x = ExpiryTransaction{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryTransaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryTransaction) ProtoMessage() {}
+
+func (x *ExpiryTransaction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryTransaction.ProtoReflect.Descriptor instead.
+func (*ExpiryTransaction) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ExpiryTransaction) GetDeletions() []*OwnerDeletion {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
+func (x *ExpiryTransaction) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ExpiryTransaction) GetPeerFenceUnixNanos() int64 {
+	if x != nil {
+		return x.PeerFenceUnixNanos
+	}
+	return 0
+}
+
+func (x *ExpiryTransaction) GetHasWaited() bool {
+	if x != nil {
+		return x.HasWaited
+	}
+	return false
+}
+
+// OwnerDeletion is what the expiry handler has decided for one row.
+type OwnerDeletion struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RowKey []byte                 `protobuf:"bytes,1,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
+	// The time of that row.
+	UnixSeconds int64                `protobuf:"zigzag64,2,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	Dependents  []*wire.DependentRow `protobuf:"bytes,3,rep,name=dependents,proto3" json:"dependents,omitempty"`
+	// How many of dependents the partitions along the route have locked and found deletable.
+	PreparedCount uint32       `protobuf:"varint,4,opt,name=prepared_count,json=preparedCount,proto3" json:"prepared_count,omitempty"`
+	Veto          DeletionVeto `protobuf:"varint,5,opt,name=veto,proto3,enum=quorate.core.v1.DeletionVeto" json:"veto,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerDeletion) Reset() {
+	*x = OwnerDeletion{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerDeletion) ProtoMessage() {}
+
+func (x *OwnerDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerDeletion.ProtoReflect.Descriptor instead.
+func (*OwnerDeletion) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *OwnerDeletion) GetRowKey() []byte {
+	if x != nil {
+		return x.RowKey
+	}
+	return nil
+}
+
+func (x *OwnerDeletion) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
+}
+
+func (x *OwnerDeletion) GetDependents() []*wire.DependentRow {
+	if x != nil {
+		return x.Dependents
+	}
+	return nil
+}
+
+func (x *OwnerDeletion) GetPreparedCount() uint32 {
+	if x != nil {
+		return x.PreparedCount
+	}
+	return 0
+}
+
+func (x *OwnerDeletion) GetVeto() DeletionVeto {
+	if x != nil {
+		return x.Veto
+	}
+	return DeletionVeto_DELETION_VETO_UNSPECIFIED
+}
+
+// DependentMark names one dependent row as it was before its owner was deleted. Only protocol 5 creates one.
 type DependentMark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Row   *wire.DependentRow     `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
@@ -3645,7 +3859,7 @@ type DependentMark struct {
 
 func (x *DependentMark) Reset() {
 	*x = DependentMark{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3871,7 @@ func (x *DependentMark) String() string {
 func (*DependentMark) ProtoMessage() {}
 
 func (x *DependentMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3884,7 @@ func (x *DependentMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DependentMark.ProtoReflect.Descriptor instead.
 func (*DependentMark) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DependentMark) GetRow() *wire.DependentRow {
@@ -3720,7 +3934,7 @@ type ExpiringOwner struct {
 
 func (x *ExpiringOwner) Reset() {
 	*x = ExpiringOwner{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3946,7 @@ func (x *ExpiringOwner) String() string {
 func (*ExpiringOwner) ProtoMessage() {}
 
 func (x *ExpiringOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3959,7 @@ func (x *ExpiringOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiringOwner.ProtoReflect.Descriptor instead.
 func (*ExpiringOwner) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExpiringOwner) GetRowKey() []byte {
@@ -3789,7 +4003,7 @@ type ExpiryRound struct {
 
 func (x *ExpiryRound) Reset() {
 	*x = ExpiryRound{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +4015,7 @@ func (x *ExpiryRound) String() string {
 func (*ExpiryRound) ProtoMessage() {}
 
 func (x *ExpiryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +4028,7 @@ func (x *ExpiryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryRound.ProtoReflect.Descriptor instead.
 func (*ExpiryRound) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExpiryRound) GetFloor() *ExpiryFloor {
@@ -3877,7 +4091,7 @@ type ExpiryVerdict struct {
 
 func (x *ExpiryVerdict) Reset() {
 	*x = ExpiryVerdict{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +4103,7 @@ func (x *ExpiryVerdict) String() string {
 func (*ExpiryVerdict) ProtoMessage() {}
 
 func (x *ExpiryVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4116,7 @@ func (x *ExpiryVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryVerdict.ProtoReflect.Descriptor instead.
 func (*ExpiryVerdict) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExpiryVerdict) GetFloor() *ExpiryFloor {
@@ -3931,7 +4145,7 @@ type AwaitedTimes struct {
 
 func (x *AwaitedTimes) Reset() {
 	*x = AwaitedTimes{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3943,7 +4157,7 @@ func (x *AwaitedTimes) String() string {
 func (*AwaitedTimes) ProtoMessage() {}
 
 func (x *AwaitedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3956,7 +4170,7 @@ func (x *AwaitedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedTimes.ProtoReflect.Descriptor instead.
 func (*AwaitedTimes) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AwaitedTimes) GetUnixSeconds() []int64 {
@@ -3984,7 +4198,7 @@ type ExpiredDependents struct {
 
 func (x *ExpiredDependents) Reset() {
 	*x = ExpiredDependents{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3996,7 +4210,7 @@ func (x *ExpiredDependents) String() string {
 func (*ExpiredDependents) ProtoMessage() {}
 
 func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +4223,7 @@ func (x *ExpiredDependents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredDependents.ProtoReflect.Descriptor instead.
 func (*ExpiredDependents) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExpiredDependents) GetFloor() *ExpiryFloor {
@@ -4043,13 +4257,15 @@ type ExpiryState struct {
 	LastMarkSerial uint64 `protobuf:"varint,8,opt,name=last_mark_serial,json=lastMarkSerial,proto3" json:"last_mark_serial,omitempty"`
 	// A pass has left no dependent of protocol 4, so a write need not look for one.
 	HasAdoptedDependents bool `protobuf:"varint,9,opt,name=has_adopted_dependents,json=hasAdoptedDependents,proto3" json:"has_adopted_dependents,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From protocol 6: no stored intent that lacks the keys of its accessed dependents awaits a later time than this.
+	UnlistedAccessUnixSeconds int64 `protobuf:"zigzag64,10,opt,name=unlisted_access_unix_seconds,json=unlistedAccessUnixSeconds,proto3" json:"unlisted_access_unix_seconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *ExpiryState) Reset() {
 	*x = ExpiryState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4061,7 +4277,7 @@ func (x *ExpiryState) String() string {
 func (*ExpiryState) ProtoMessage() {}
 
 func (x *ExpiryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4074,7 +4290,7 @@ func (x *ExpiryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryState.ProtoReflect.Descriptor instead.
 func (*ExpiryState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExpiryState) GetStatus() *wire.ExpiryStatus {
@@ -4140,6 +4356,13 @@ func (x *ExpiryState) GetHasAdoptedDependents() bool {
 	return false
 }
 
+func (x *ExpiryState) GetUnlistedAccessUnixSeconds() int64 {
+	if x != nil {
+		return x.UnlistedAccessUnixSeconds
+	}
+	return 0
+}
+
 // FullScrubStep hashes the next keys of a FullScrub into the output digest.
 type FullScrubStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4149,7 +4372,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +4384,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +4397,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -4190,7 +4413,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4425,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4438,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -4256,7 +4479,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4491,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4504,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -4345,7 +4568,7 @@ type EndedTerm struct {
 
 func (x *EndedTerm) Reset() {
 	*x = EndedTerm{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4357,7 +4580,7 @@ func (x *EndedTerm) String() string {
 func (*EndedTerm) ProtoMessage() {}
 
 func (x *EndedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[40]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4370,7 +4593,7 @@ func (x *EndedTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
 func (*EndedTerm) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EndedTerm) GetEpoch() uint64 {
@@ -4410,7 +4633,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4645,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[41]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4658,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -4489,7 +4712,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4724,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[42]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +4737,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -4563,7 +4786,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4575,7 +4798,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[43]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4588,7 +4811,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Waiter) GetHome() uint32 {
@@ -4663,7 +4886,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4675,7 +4898,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[44]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4688,7 +4911,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -4774,7 +4997,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4786,7 +5009,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[45]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4799,7 +5022,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -4860,7 +5083,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4872,7 +5095,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[46]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4885,7 +5108,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -5048,7 +5271,7 @@ type SegmentRequest struct {
 
 func (x *SegmentRequest) Reset() {
 	*x = SegmentRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5060,7 +5283,7 @@ func (x *SegmentRequest) String() string {
 func (*SegmentRequest) ProtoMessage() {}
 
 func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[47]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5073,7 +5296,7 @@ func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRequest.ProtoReflect.Descriptor instead.
 func (*SegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SegmentRequest) GetEpoch() uint64 {
@@ -5117,7 +5340,7 @@ type SegmentReply struct {
 
 func (x *SegmentReply) Reset() {
 	*x = SegmentReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5129,7 +5352,7 @@ func (x *SegmentReply) String() string {
 func (*SegmentReply) ProtoMessage() {}
 
 func (x *SegmentReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[48]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5142,7 +5365,7 @@ func (x *SegmentReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReply.ProtoReflect.Descriptor instead.
 func (*SegmentReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SegmentReply) GetEpoch() uint64 {
@@ -5180,7 +5403,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5192,7 +5415,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[49]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5205,7 +5428,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ArchiveRequest) GetEpoch() uint64 {
@@ -5245,7 +5468,7 @@ type EpochAge struct {
 
 func (x *EpochAge) Reset() {
 	*x = EpochAge{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5257,7 +5480,7 @@ func (x *EpochAge) String() string {
 func (*EpochAge) ProtoMessage() {}
 
 func (x *EpochAge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[50]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5270,7 +5493,7 @@ func (x *EpochAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochAge.ProtoReflect.Descriptor instead.
 func (*EpochAge) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EpochAge) GetEpoch() uint64 {
@@ -5319,7 +5542,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5331,7 +5554,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[51]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5344,7 +5567,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -5377,7 +5600,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5389,7 +5612,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[52]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5402,7 +5625,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -5460,7 +5683,7 @@ type TimeFloor struct {
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5472,7 +5695,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[53]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5485,7 +5708,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TimeFloor) GetTerm() uint64 {
@@ -5521,7 +5744,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5533,7 +5756,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[54]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5546,7 +5769,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -5580,7 +5803,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5592,7 +5815,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[55]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5605,7 +5828,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -5627,7 +5850,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5639,7 +5862,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[56]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5652,7 +5875,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -5688,7 +5911,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5700,7 +5923,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[57]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5713,7 +5936,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -5887,7 +6110,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10start_unix_nanos\x18\x03 \x01(\x03R\x0estartUnixNanos\x12*\n" +
 	"\x11expiry_unix_nanos\x18\x04 \x01(\x03R\x0fexpiryUnixNanos\x12\x1a\n" +
 	"\bentities\x18\x05 \x03(\tR\bentities\x12\x1b\n" +
-	"\tqueue_key\x18\x06 \x01(\fR\bqueueKey\"\xdb\x06\n" +
+	"\tqueue_key\x18\x06 \x01(\fR\bqueueKey\"\x98\a\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -5913,7 +6136,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0elock_retention\x18\xca\x01 \x01(\v2\x1e.quorate.core.v1.LockRetentionR\rlockRetention\x12$\n" +
 	"\rhome_sequence\x18\xe6\x01 \x01(\x04R\fhomeSequence\x12B\n" +
 	"\rexpiry_floors\x18\xf0\x01 \x03(\v2\x1c.quorate.core.v1.ExpiryFloorR\fexpiryFloors\x12;\n" +
-	"\findex_inputs\x18\xfa\x01 \x01(\v2\x17.quorate.v1.IndexInputsR\vindexInputsJ\x06\b\xc9\x01\x10\xca\x01\"[\n" +
+	"\findex_inputs\x18\xfa\x01 \x01(\v2\x17.quorate.v1.IndexInputsR\vindexInputs\x12;\n" +
+	"\x06expiry\x18\x84\x02 \x01(\v2\".quorate.core.v1.ExpiryTransactionR\x06expiryJ\x06\b\xc9\x01\x10\xca\x01\"[\n" +
 	"\rLockRetention\x12%\n" +
 	"\x0eattempt_number\x18\x01 \x01(\x04R\rattemptNumber\x12#\n" +
 	"\rrestart_count\x18\x02 \x01(\rR\frestartCount\"^\n" +
@@ -6055,7 +6279,21 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12%\n" +
-	"\x0eexpiring_names\x18\x03 \x03(\tR\rexpiringNames\"\xae\x01\n" +
+	"\x0eexpiring_names\x18\x03 \x03(\tR\rexpiringNames\"\xb9\x01\n" +
+	"\x11ExpiryTransaction\x12<\n" +
+	"\tdeletions\x18\x01 \x03(\v2\x1e.quorate.core.v1.OwnerDeletionR\tdeletions\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
+	"\x15peer_fence_unix_nanos\x18\x03 \x01(\x03R\x12peerFenceUnixNanos\x12\x1d\n" +
+	"\n" +
+	"has_waited\x18\x04 \x01(\bR\thasWaited\"\xdf\x01\n" +
+	"\rOwnerDeletion\x12\x17\n" +
+	"\arow_key\x18\x01 \x01(\fR\x06rowKey\x12!\n" +
+	"\funix_seconds\x18\x02 \x01(\x12R\vunixSeconds\x128\n" +
+	"\n" +
+	"dependents\x18\x03 \x03(\v2\x18.quorate.v1.DependentRowR\n" +
+	"dependents\x12%\n" +
+	"\x0eprepared_count\x18\x04 \x01(\rR\rpreparedCount\x121\n" +
+	"\x04veto\x18\x05 \x01(\x0e2\x1d.quorate.core.v1.DeletionVetoR\x04veto\"\xae\x01\n" +
 	"\rDependentMark\x12*\n" +
 	"\x03row\x18\x01 \x01(\v2\x18.quorate.v1.DependentRowR\x03row\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12!\n" +
@@ -6086,7 +6324,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"u\n" +
 	"\x11ExpiredDependents\x122\n" +
 	"\x05floor\x18\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryFloorR\x05floor\x12,\n" +
-	"\x04rows\x18\x02 \x03(\v2\x18.quorate.v1.DependentRowR\x04rows\"\xf2\x02\n" +
+	"\x04rows\x18\x02 \x03(\v2\x18.quorate.v1.DependentRowR\x04rows\"\xb3\x03\n" +
 	"\vExpiryState\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.quorate.v1.ExpiryStatusR\x06status\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12#\n" +
@@ -6097,7 +6335,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"mark_count\x18\a \x01(\x04R\tmarkCount\x12(\n" +
 	"\x10last_mark_serial\x18\b \x01(\x04R\x0elastMarkSerial\x124\n" +
-	"\x16has_adopted_dependents\x18\t \x01(\bR\x14hasAdoptedDependents\"\x0f\n" +
+	"\x16has_adopted_dependents\x18\t \x01(\bR\x14hasAdoptedDependents\x12?\n" +
+	"\x1cunlisted_access_unix_seconds\x18\n" +
+	" \x01(\x12R\x19unlistedAccessUnixSeconds\"\x0f\n" +
 	"\rFullScrubStep\"c\n" +
 	"\tFullScrub\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
@@ -6247,7 +6487,12 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x1eOUTCOME_STATUS_SEND_QUEUE_FULL\x10\x05\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_SEND_FAILED\x10\x14\x12\x1c\n" +
 	"\x18OUTCOME_STATUS_THROTTLED\x10\x15\x12 \n" +
-	"\x1bOUTCOME_STATUS_SESSION_LOST\x10\xaa\x01*t\n" +
+	"\x1bOUTCOME_STATUS_SESSION_LOST\x10\xaa\x01*\x7f\n" +
+	"\fDeletionVeto\x12\x1d\n" +
+	"\x19DELETION_VETO_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12DELETION_VETO_BUSY\x10\x01\x12\x16\n" +
+	"\x12DELETION_VETO_KEPT\x10\x02\x12 \n" +
+	"\x1cDELETION_VETO_HANDLER_FAILED\x10\x03*t\n" +
 	"\x03Hop\x12\x13\n" +
 	"\x0fHOP_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fHOP_TO_RELAY\x10\x01\x12\x12\n" +
@@ -6267,204 +6512,211 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 	return file_internal_core_corepb_core_proto_rawDescData
 }
 
-var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),          // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),            // 1: quorate.core.v1.OutcomeStatus
-	(Hop)(0),                      // 2: quorate.core.v1.Hop
-	(*Entry)(nil),                 // 3: quorate.core.v1.Entry
-	(*Item)(nil),                  // 4: quorate.core.v1.Item
-	(*ArchiveMark)(nil),           // 5: quorate.core.v1.ArchiveMark
-	(*SignedNote)(nil),            // 6: quorate.core.v1.SignedNote
-	(*Reservation)(nil),           // 7: quorate.core.v1.Reservation
-	(*ChannelCursor)(nil),         // 8: quorate.core.v1.ChannelCursor
-	(*ChannelBatch)(nil),          // 9: quorate.core.v1.ChannelBatch
-	(*ChannelMessage)(nil),        // 10: quorate.core.v1.ChannelMessage
-	(*ReferenceUpdate)(nil),       // 11: quorate.core.v1.ReferenceUpdate
-	(*Send)(nil),                  // 12: quorate.core.v1.Send
-	(*SendWait)(nil),              // 13: quorate.core.v1.SendWait
-	(*Attempt)(nil),               // 14: quorate.core.v1.Attempt
-	(*LockRetention)(nil),         // 15: quorate.core.v1.LockRetention
-	(*RunInputs)(nil),             // 16: quorate.core.v1.RunInputs
-	(*Read)(nil),                  // 17: quorate.core.v1.Read
-	(*Row)(nil),                   // 18: quorate.core.v1.Row
-	(*Outcome)(nil),               // 19: quorate.core.v1.Outcome
-	(*DecidingEntry)(nil),         // 20: quorate.core.v1.DecidingEntry
-	(*Metadata)(nil),              // 21: quorate.core.v1.Metadata
-	(*SendBacklog)(nil),           // 22: quorate.core.v1.SendBacklog
-	(*ForwardedSends)(nil),        // 23: quorate.core.v1.ForwardedSends
-	(*ReferenceState)(nil),        // 24: quorate.core.v1.ReferenceState
-	(*RunDebt)(nil),               // 25: quorate.core.v1.RunDebt
-	(*DedupCollection)(nil),       // 26: quorate.core.v1.DedupCollection
-	(*ScrubProgress)(nil),         // 27: quorate.core.v1.ScrubProgress
-	(*ScrubStep)(nil),             // 28: quorate.core.v1.ScrubStep
-	(*ExpiryStep)(nil),            // 29: quorate.core.v1.ExpiryStep
-	(*IndexStep)(nil),             // 30: quorate.core.v1.IndexStep
-	(*IndexState)(nil),            // 31: quorate.core.v1.IndexState
-	(*ExpiryFloor)(nil),           // 32: quorate.core.v1.ExpiryFloor
-	(*DependentMark)(nil),         // 33: quorate.core.v1.DependentMark
-	(*ExpiringOwner)(nil),         // 34: quorate.core.v1.ExpiringOwner
-	(*ExpiryRound)(nil),           // 35: quorate.core.v1.ExpiryRound
-	(*ExpiryVerdict)(nil),         // 36: quorate.core.v1.ExpiryVerdict
-	(*AwaitedTimes)(nil),          // 37: quorate.core.v1.AwaitedTimes
-	(*ExpiredDependents)(nil),     // 38: quorate.core.v1.ExpiredDependents
-	(*ExpiryState)(nil),           // 39: quorate.core.v1.ExpiryState
-	(*FullScrubStep)(nil),         // 40: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),             // 41: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                 // 42: quorate.core.v1.Epoch
-	(*EndedTerm)(nil),             // 43: quorate.core.v1.EndedTerm
-	(*DedupRecord)(nil),           // 44: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                  // 45: quorate.core.v1.Hold
-	(*Waiter)(nil),                // 46: quorate.core.v1.Waiter
-	(*Channel)(nil),               // 47: quorate.core.v1.Channel
-	(*StoredMessage)(nil),         // 48: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),           // 49: quorate.core.v1.PeerMessage
-	(*SegmentRequest)(nil),        // 50: quorate.core.v1.SegmentRequest
-	(*SegmentReply)(nil),          // 51: quorate.core.v1.SegmentReply
-	(*ArchiveRequest)(nil),        // 52: quorate.core.v1.ArchiveRequest
-	(*EpochAge)(nil),              // 53: quorate.core.v1.EpochAge
-	(*ReadSet)(nil),               // 54: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),      // 55: quorate.core.v1.ReadCheckRequest
-	(*TimeFloor)(nil),             // 56: quorate.core.v1.TimeFloor
-	(*ReadCheckReply)(nil),        // 57: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),      // 58: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),        // 59: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),          // 60: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),          // 61: quorate.v1.Command
-	(*wire.Query)(nil),            // 62: quorate.v1.Query
-	(*wire.EffectResult)(nil),     // 63: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil),  // 64: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),      // 65: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),   // 66: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),      // 67: quorate.v1.ScopeChange
-	(*wire.PaymentReport)(nil),    // 68: quorate.v1.PaymentReport
-	(*JobCancellations)(nil),      // 69: quorate.core.v1.JobCancellations
-	(*JobDirective)(nil),          // 70: quorate.core.v1.JobDirective
-	(*JobReport)(nil),             // 71: quorate.core.v1.JobReport
-	(*wire.SendFailure)(nil),      // 72: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),      // 73: quorate.v1.CausePeriod
-	(*JobControl)(nil),            // 74: quorate.core.v1.JobControl
-	(*JobVisit)(nil),              // 75: quorate.core.v1.JobVisit
-	(*wire.IndexInputs)(nil),      // 76: quorate.v1.IndexInputs
-	(*wire.Rejection)(nil),        // 77: quorate.v1.Rejection
-	(*wire.Intent)(nil),           // 78: quorate.v1.Intent
-	(*wire.MissingIndexScan)(nil), // 79: quorate.v1.MissingIndexScan
-	(*wire.SendQueueState)(nil),   // 80: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),     // 81: quorate.v1.ArchiveState
-	(*wire.IndexStatus)(nil),      // 82: quorate.v1.IndexStatus
-	(*wire.DependentRow)(nil),     // 83: quorate.v1.DependentRow
-	(*wire.ExpiryStatus)(nil),     // 84: quorate.v1.ExpiryStatus
-	(*wire.Receipt)(nil),          // 85: quorate.v1.Receipt
+	(DeletionVeto)(0),             // 2: quorate.core.v1.DeletionVeto
+	(Hop)(0),                      // 3: quorate.core.v1.Hop
+	(*Entry)(nil),                 // 4: quorate.core.v1.Entry
+	(*Item)(nil),                  // 5: quorate.core.v1.Item
+	(*ArchiveMark)(nil),           // 6: quorate.core.v1.ArchiveMark
+	(*SignedNote)(nil),            // 7: quorate.core.v1.SignedNote
+	(*Reservation)(nil),           // 8: quorate.core.v1.Reservation
+	(*ChannelCursor)(nil),         // 9: quorate.core.v1.ChannelCursor
+	(*ChannelBatch)(nil),          // 10: quorate.core.v1.ChannelBatch
+	(*ChannelMessage)(nil),        // 11: quorate.core.v1.ChannelMessage
+	(*ReferenceUpdate)(nil),       // 12: quorate.core.v1.ReferenceUpdate
+	(*Send)(nil),                  // 13: quorate.core.v1.Send
+	(*SendWait)(nil),              // 14: quorate.core.v1.SendWait
+	(*Attempt)(nil),               // 15: quorate.core.v1.Attempt
+	(*LockRetention)(nil),         // 16: quorate.core.v1.LockRetention
+	(*RunInputs)(nil),             // 17: quorate.core.v1.RunInputs
+	(*Read)(nil),                  // 18: quorate.core.v1.Read
+	(*Row)(nil),                   // 19: quorate.core.v1.Row
+	(*Outcome)(nil),               // 20: quorate.core.v1.Outcome
+	(*DecidingEntry)(nil),         // 21: quorate.core.v1.DecidingEntry
+	(*Metadata)(nil),              // 22: quorate.core.v1.Metadata
+	(*SendBacklog)(nil),           // 23: quorate.core.v1.SendBacklog
+	(*ForwardedSends)(nil),        // 24: quorate.core.v1.ForwardedSends
+	(*ReferenceState)(nil),        // 25: quorate.core.v1.ReferenceState
+	(*RunDebt)(nil),               // 26: quorate.core.v1.RunDebt
+	(*DedupCollection)(nil),       // 27: quorate.core.v1.DedupCollection
+	(*ScrubProgress)(nil),         // 28: quorate.core.v1.ScrubProgress
+	(*ScrubStep)(nil),             // 29: quorate.core.v1.ScrubStep
+	(*ExpiryStep)(nil),            // 30: quorate.core.v1.ExpiryStep
+	(*IndexStep)(nil),             // 31: quorate.core.v1.IndexStep
+	(*IndexState)(nil),            // 32: quorate.core.v1.IndexState
+	(*ExpiryFloor)(nil),           // 33: quorate.core.v1.ExpiryFloor
+	(*ExpiryTransaction)(nil),     // 34: quorate.core.v1.ExpiryTransaction
+	(*OwnerDeletion)(nil),         // 35: quorate.core.v1.OwnerDeletion
+	(*DependentMark)(nil),         // 36: quorate.core.v1.DependentMark
+	(*ExpiringOwner)(nil),         // 37: quorate.core.v1.ExpiringOwner
+	(*ExpiryRound)(nil),           // 38: quorate.core.v1.ExpiryRound
+	(*ExpiryVerdict)(nil),         // 39: quorate.core.v1.ExpiryVerdict
+	(*AwaitedTimes)(nil),          // 40: quorate.core.v1.AwaitedTimes
+	(*ExpiredDependents)(nil),     // 41: quorate.core.v1.ExpiredDependents
+	(*ExpiryState)(nil),           // 42: quorate.core.v1.ExpiryState
+	(*FullScrubStep)(nil),         // 43: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),             // 44: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                 // 45: quorate.core.v1.Epoch
+	(*EndedTerm)(nil),             // 46: quorate.core.v1.EndedTerm
+	(*DedupRecord)(nil),           // 47: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                  // 48: quorate.core.v1.Hold
+	(*Waiter)(nil),                // 49: quorate.core.v1.Waiter
+	(*Channel)(nil),               // 50: quorate.core.v1.Channel
+	(*StoredMessage)(nil),         // 51: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),           // 52: quorate.core.v1.PeerMessage
+	(*SegmentRequest)(nil),        // 53: quorate.core.v1.SegmentRequest
+	(*SegmentReply)(nil),          // 54: quorate.core.v1.SegmentReply
+	(*ArchiveRequest)(nil),        // 55: quorate.core.v1.ArchiveRequest
+	(*EpochAge)(nil),              // 56: quorate.core.v1.EpochAge
+	(*ReadSet)(nil),               // 57: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),      // 58: quorate.core.v1.ReadCheckRequest
+	(*TimeFloor)(nil),             // 59: quorate.core.v1.TimeFloor
+	(*ReadCheckReply)(nil),        // 60: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),      // 61: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),        // 62: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),          // 63: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),          // 64: quorate.v1.Command
+	(*wire.Query)(nil),            // 65: quorate.v1.Query
+	(*wire.EffectResult)(nil),     // 66: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil),  // 67: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),      // 68: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),   // 69: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),      // 70: quorate.v1.ScopeChange
+	(*wire.PaymentReport)(nil),    // 71: quorate.v1.PaymentReport
+	(*JobCancellations)(nil),      // 72: quorate.core.v1.JobCancellations
+	(*JobDirective)(nil),          // 73: quorate.core.v1.JobDirective
+	(*JobReport)(nil),             // 74: quorate.core.v1.JobReport
+	(*wire.SendFailure)(nil),      // 75: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),      // 76: quorate.v1.CausePeriod
+	(*JobControl)(nil),            // 77: quorate.core.v1.JobControl
+	(*JobVisit)(nil),              // 78: quorate.core.v1.JobVisit
+	(*wire.IndexInputs)(nil),      // 79: quorate.v1.IndexInputs
+	(*wire.Rejection)(nil),        // 80: quorate.v1.Rejection
+	(*wire.Intent)(nil),           // 81: quorate.v1.Intent
+	(*wire.MissingIndexScan)(nil), // 82: quorate.v1.MissingIndexScan
+	(*wire.SendQueueState)(nil),   // 83: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),     // 84: quorate.v1.ArchiveState
+	(*wire.IndexStatus)(nil),      // 85: quorate.v1.IndexStatus
+	(*wire.DependentRow)(nil),     // 86: quorate.v1.DependentRow
+	(*wire.ExpiryStatus)(nil),     // 87: quorate.v1.ExpiryStatus
+	(*wire.Receipt)(nil),          // 88: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
-	4,   // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	61,  // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	62,  // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
-	9,   // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	63,  // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	64,  // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	65,  // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	66,  // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
-	7,   // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	67,  // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
-	6,   // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
-	5,   // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	40,  // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
-	28,  // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
-	29,  // 14: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
-	30,  // 15: quorate.core.v1.Item.index_step:type_name -> quorate.core.v1.IndexStep
-	68,  // 16: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
-	69,  // 17: quorate.core.v1.Item.job_cancellations:type_name -> quorate.core.v1.JobCancellations
-	17,  // 18: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
-	8,   // 19: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	8,   // 20: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	14,  // 21: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	19,  // 22: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	12,  // 23: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	11,  // 24: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
+	5,   // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
+	64,  // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	65,  // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	10,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	66,  // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	67,  // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	68,  // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	69,  // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	8,   // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
+	70,  // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	7,   // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
+	6,   // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
+	43,  // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	29,  // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
+	30,  // 14: quorate.core.v1.Item.expiry_step:type_name -> quorate.core.v1.ExpiryStep
+	31,  // 15: quorate.core.v1.Item.index_step:type_name -> quorate.core.v1.IndexStep
+	71,  // 16: quorate.core.v1.Item.payment_report:type_name -> quorate.v1.PaymentReport
+	72,  // 17: quorate.core.v1.Item.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	18,  // 18: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
+	9,   // 19: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	9,   // 20: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	15,  // 21: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	20,  // 22: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	13,  // 23: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	12,  // 24: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
 	0,   // 25: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
-	22,  // 26: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
-	38,  // 27: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
-	70,  // 28: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
-	71,  // 29: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
-	35,  // 30: quorate.core.v1.ChannelMessage.expiry_round:type_name -> quorate.core.v1.ExpiryRound
-	36,  // 31: quorate.core.v1.ChannelMessage.expiry_verdict:type_name -> quorate.core.v1.ExpiryVerdict
-	18,  // 32: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	61,  // 33: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	72,  // 34: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12,  // 35: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	14,  // 36: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	73,  // 37: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	74,  // 38: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
-	75,  // 39: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
-	61,  // 40: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	17,  // 41: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	17,  // 42: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	16,  // 43: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12,  // 44: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	15,  // 45: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	32,  // 46: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
-	76,  // 47: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
-	18,  // 48: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,   // 49: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	17,  // 50: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	77,  // 51: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	18,  // 52: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	78,  // 53: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	16,  // 54: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12,  // 55: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	20,  // 56: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	79,  // 57: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
-	80,  // 58: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	81,  // 59: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	25,  // 60: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	26,  // 61: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	24,  // 62: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	23,  // 63: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	22,  // 64: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	22,  // 65: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	39,  // 66: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
-	69,  // 67: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
-	13,  // 68: quorate.core.v1.Metadata.send_waits:type_name -> quorate.core.v1.SendWait
-	82,  // 69: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
-	83,  // 70: quorate.core.v1.DependentMark.row:type_name -> quorate.v1.DependentRow
-	33,  // 71: quorate.core.v1.ExpiringOwner.dependents:type_name -> quorate.core.v1.DependentMark
-	32,  // 72: quorate.core.v1.ExpiryRound.floor:type_name -> quorate.core.v1.ExpiryFloor
-	34,  // 73: quorate.core.v1.ExpiryRound.owners:type_name -> quorate.core.v1.ExpiringOwner
-	32,  // 74: quorate.core.v1.ExpiryVerdict.floor:type_name -> quorate.core.v1.ExpiryFloor
-	33,  // 75: quorate.core.v1.ExpiryVerdict.marks:type_name -> quorate.core.v1.DependentMark
-	32,  // 76: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
-	83,  // 77: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
-	84,  // 78: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
-	85,  // 79: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	77,  // 80: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	14,  // 81: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10,  // 82: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,   // 83: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,   // 84: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,   // 85: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,   // 86: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,   // 87: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	60,  // 88: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	58,  // 89: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	59,  // 90: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	55,  // 91: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	57,  // 92: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	53,  // 93: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	56,  // 94: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	52,  // 95: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	50,  // 96: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
-	51,  // 97: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
-	5,   // 98: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
-	5,   // 99: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
-	17,  // 100: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	54,  // 101: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	102, // [102:102] is the sub-list for method output_type
-	102, // [102:102] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	23,  // 26: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
+	41,  // 27: quorate.core.v1.ChannelMessage.expired_dependents:type_name -> quorate.core.v1.ExpiredDependents
+	73,  // 28: quorate.core.v1.ChannelMessage.job_directive:type_name -> quorate.core.v1.JobDirective
+	74,  // 29: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
+	38,  // 30: quorate.core.v1.ChannelMessage.expiry_round:type_name -> quorate.core.v1.ExpiryRound
+	39,  // 31: quorate.core.v1.ChannelMessage.expiry_verdict:type_name -> quorate.core.v1.ExpiryVerdict
+	19,  // 32: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	64,  // 33: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	75,  // 34: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	13,  // 35: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	15,  // 36: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	76,  // 37: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	77,  // 38: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
+	78,  // 39: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
+	64,  // 40: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	18,  // 41: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	18,  // 42: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	17,  // 43: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	13,  // 44: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	16,  // 45: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	33,  // 46: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
+	79,  // 47: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
+	34,  // 48: quorate.core.v1.Attempt.expiry:type_name -> quorate.core.v1.ExpiryTransaction
+	19,  // 49: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,   // 50: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	18,  // 51: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	80,  // 52: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	19,  // 53: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	81,  // 54: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	17,  // 55: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	13,  // 56: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	21,  // 57: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	82,  // 58: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
+	83,  // 59: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	84,  // 60: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	26,  // 61: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	27,  // 62: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	25,  // 63: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	24,  // 64: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	23,  // 65: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	23,  // 66: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	42,  // 67: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
+	72,  // 68: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	14,  // 69: quorate.core.v1.Metadata.send_waits:type_name -> quorate.core.v1.SendWait
+	85,  // 70: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
+	35,  // 71: quorate.core.v1.ExpiryTransaction.deletions:type_name -> quorate.core.v1.OwnerDeletion
+	86,  // 72: quorate.core.v1.OwnerDeletion.dependents:type_name -> quorate.v1.DependentRow
+	2,   // 73: quorate.core.v1.OwnerDeletion.veto:type_name -> quorate.core.v1.DeletionVeto
+	86,  // 74: quorate.core.v1.DependentMark.row:type_name -> quorate.v1.DependentRow
+	36,  // 75: quorate.core.v1.ExpiringOwner.dependents:type_name -> quorate.core.v1.DependentMark
+	33,  // 76: quorate.core.v1.ExpiryRound.floor:type_name -> quorate.core.v1.ExpiryFloor
+	37,  // 77: quorate.core.v1.ExpiryRound.owners:type_name -> quorate.core.v1.ExpiringOwner
+	33,  // 78: quorate.core.v1.ExpiryVerdict.floor:type_name -> quorate.core.v1.ExpiryFloor
+	36,  // 79: quorate.core.v1.ExpiryVerdict.marks:type_name -> quorate.core.v1.DependentMark
+	33,  // 80: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
+	86,  // 81: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
+	87,  // 82: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
+	88,  // 83: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	80,  // 84: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	15,  // 85: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	11,  // 86: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	9,   // 87: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	9,   // 88: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	9,   // 89: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	10,  // 90: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	3,   // 91: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	63,  // 92: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	61,  // 93: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	62,  // 94: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	58,  // 95: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	60,  // 96: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	56,  // 97: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	59,  // 98: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	55,  // 99: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	53,  // 100: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	54,  // 101: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	6,   // 102: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	6,   // 103: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	18,  // 104: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	57,  // 105: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -6511,8 +6763,8 @@ func file_internal_core_corepb_core_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   58,
+			NumEnums:      4,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
