@@ -350,8 +350,10 @@ type MatchingState struct {
 	// From protocol 5. The first listing_segment_count of the stored segments form the listing, and the others await their deletion.
 	ListingSegmentCount uint32 `protobuf:"varint,50,opt,name=listing_segment_count,json=listingSegmentCount,proto3" json:"listing_segment_count,omitempty"`
 	StoredSegmentCount  uint32 `protobuf:"varint,51,opt,name=stored_segment_count,json=storedSegmentCount,proto3" json:"stored_segment_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From protocol 6: the part of unacknowledged_count whose records have LostPayment.is_counted_decision.
+	UnacknowledgedDecisionCount uint64 `protobuf:"varint,60,opt,name=unacknowledged_decision_count,json=unacknowledgedDecisionCount,proto3" json:"unacknowledged_decision_count,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *MatchingState) Reset() {
@@ -492,6 +494,13 @@ func (x *MatchingState) GetListingSegmentCount() uint32 {
 func (x *MatchingState) GetStoredSegmentCount() uint32 {
 	if x != nil {
 		return x.StoredSegmentCount
+	}
+	return 0
+}
+
+func (x *MatchingState) GetUnacknowledgedDecisionCount() uint64 {
+	if x != nil {
+		return x.UnacknowledgedDecisionCount
 	}
 	return 0
 }
@@ -685,8 +694,12 @@ type PaymentHold struct {
 	IsReleasable bool `protobuf:"varint,43,opt,name=is_releasable,json=isReleasable,proto3" json:"is_releasable,omitempty"`
 	// The partition accepts MatchingStep.save_listing.
 	CanSaveListing bool `protobuf:"varint,44,opt,name=can_save_listing,json=canSaveListing,proto3" json:"can_save_listing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The partition takes no new command until the lost decisions are listed, and no lost deployment is open.
+	RefusesCommands bool `protobuf:"varint,60,opt,name=refuses_commands,json=refusesCommands,proto3" json:"refuses_commands,omitempty"`
+	// The partition accepts MatchingStep.admit_commands.
+	CanAdmitCommands bool `protobuf:"varint,61,opt,name=can_admit_commands,json=canAdmitCommands,proto3" json:"can_admit_commands,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PaymentHold) Reset() {
@@ -817,6 +830,20 @@ func (x *PaymentHold) GetCanSaveListing() bool {
 	return false
 }
 
+func (x *PaymentHold) GetRefusesCommands() bool {
+	if x != nil {
+		return x.RefusesCommands
+	}
+	return false
+}
+
+func (x *PaymentHold) GetCanAdmitCommands() bool {
+	if x != nil {
+		return x.CanAdmitCommands
+	}
+	return false
+}
+
 // LostPayment is a payment at the gateway that the history lacks, or has with another body.
 type LostPayment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -835,8 +862,10 @@ type LostPayment struct {
 	ClosedUnixNanos int64           `protobuf:"varint,8,opt,name=closed_unix_nanos,json=closedUnixNanos,proto3" json:"closed_unix_nanos,omitempty"`
 	IsAcknowledged  bool            `protobuf:"varint,9,opt,name=is_acknowledged,json=isAcknowledged,proto3" json:"is_acknowledged,omitempty"`
 	Kind            LostPaymentKind `protobuf:"varint,40,opt,name=kind,proto3,enum=quorate.v1.LostPaymentKind" json:"kind,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the partition for a decision that it first records under protocol 6 or later.
+	IsCountedDecision bool `protobuf:"varint,60,opt,name=is_counted_decision,json=isCountedDecision,proto3" json:"is_counted_decision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LostPayment) Reset() {
@@ -937,6 +966,13 @@ func (x *LostPayment) GetKind() LostPaymentKind {
 		return x.Kind
 	}
 	return LostPaymentKind_LOST_PAYMENT_KIND_UNLISTED
+}
+
+func (x *LostPayment) GetIsCountedDecision() bool {
+	if x != nil {
+		return x.IsCountedDecision
+	}
+	return false
 }
 
 // LostPaymentResult is the result of a module's lost-payment handler.
@@ -1338,6 +1374,7 @@ type MatchingStep struct {
 	//	*MatchingStep_ChangeManualHold
 	//	*MatchingStep_ReserveStatement
 	//	*MatchingStep_SaveListing
+	//	*MatchingStep_AdmitCommands
 	Step          isMatchingStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1479,6 +1516,15 @@ func (x *MatchingStep) GetSaveListing() *ListingSegment {
 	return nil
 }
 
+func (x *MatchingStep) GetAdmitCommands() uint64 {
+	if x != nil {
+		if x, ok := x.Step.(*MatchingStep_AdmitCommands); ok {
+			return x.AdmitCommands
+		}
+	}
+	return 0
+}
+
 type isMatchingStep_Step interface {
 	isMatchingStep_Step()
 }
@@ -1535,6 +1581,11 @@ type MatchingStep_SaveListing struct {
 	SaveListing *ListingSegment `protobuf:"bytes,42,opt,name=save_listing,json=saveListing,proto3,oneof"`
 }
 
+type MatchingStep_AdmitCommands struct {
+	// The epoch in which commands may run again, since no lost deployment is open. From protocol 6.
+	AdmitCommands uint64 `protobuf:"varint,60,opt,name=admit_commands,json=admitCommands,proto3,oneof"`
+}
+
 func (*MatchingStep_Record) isMatchingStep_Step() {}
 
 func (*MatchingStep_Deliver) isMatchingStep_Step() {}
@@ -1556,6 +1607,8 @@ func (*MatchingStep_ChangeManualHold) isMatchingStep_Step() {}
 func (*MatchingStep_ReserveStatement) isMatchingStep_Step() {}
 
 func (*MatchingStep_SaveListing) isMatchingStep_Step() {}
+
+func (*MatchingStep_AdmitCommands) isMatchingStep_Step() {}
 
 // ListingSegment has consecutive pages of a gateway's listing. A partition stores the segments of one listing until its release.
 type ListingSegment struct {
@@ -2584,7 +2637,7 @@ var File_internal_contract_wire_matching_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\n" +
 	"%internal/contract/wire/matching.proto\x12\n" +
-	"quorate.v1\"\xb1\x06\n" +
+	"quorate.v1\"\xf5\x06\n" +
 	"\rMatchingState\x12%\n" +
 	"\x0ereleased_epoch\x18\x01 \x01(\x04R\rreleasedEpoch\x12.\n" +
 	"\x13released_cluster_id\x18\x02 \x01(\tR\x11releasedClusterId\x12,\n" +
@@ -2604,7 +2657,8 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x19unmatched_statement_count\x18+ \x01(\rR\x17unmatchedStatementCount\x120\n" +
 	"\x14statement_unix_nanos\x18, \x01(\x03R\x12statementUnixNanos\x122\n" +
 	"\x15listing_segment_count\x182 \x01(\rR\x13listingSegmentCount\x120\n" +
-	"\x14stored_segment_count\x183 \x01(\rR\x12storedSegmentCount\"\xa6\x02\n" +
+	"\x14stored_segment_count\x183 \x01(\rR\x12storedSegmentCount\x12B\n" +
+	"\x1dunacknowledged_decision_count\x18< \x01(\x04R\x1bunacknowledgedDecisionCount\"\xa6\x02\n" +
 	"\n" +
 	"ManualHold\x12\x16\n" +
 	"\x06causes\x18\x01 \x03(\tR\x06causes\x12(\n" +
@@ -2617,7 +2671,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x10ManualHoldChange\x12*\n" +
 	"\x04hold\x18\x01 \x01(\v2\x16.quorate.v1.ManualHoldR\x04hold\x12)\n" +
 	"\x10statement_digest\x18\x02 \x01(\fR\x0fstatementDigest\x12/\n" +
-	"\x14has_new_lost_payment\x18\x03 \x01(\bR\x11hasNewLostPayment\"\xf2\x04\n" +
+	"\x14has_new_lost_payment\x18\x03 \x01(\bR\x11hasNewLostPayment\"\xcb\x05\n" +
 	"\vPaymentHold\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12;\n" +
@@ -2632,7 +2686,9 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x05stage\x18) \x01(\x0e2\x1b.quorate.v1.ManualHoldStageR\x05stage\x12&\n" +
 	"\x0fis_stage_stable\x18* \x01(\bR\risStageStable\x12#\n" +
 	"\ris_releasable\x18+ \x01(\bR\fisReleasable\x12(\n" +
-	"\x10can_save_listing\x18, \x01(\bR\x0ecanSaveListingJ\x04\b\x14\x10\x15J\x04\b\x1f\x10 \"\xe8\x02\n" +
+	"\x10can_save_listing\x18, \x01(\bR\x0ecanSaveListing\x12)\n" +
+	"\x10refuses_commands\x18< \x01(\bR\x0frefusesCommands\x12,\n" +
+	"\x12can_admit_commands\x18= \x01(\bR\x10canAdmitCommandsJ\x04\b\x14\x10\x15J\x04\b\x1f\x10 \"\x98\x03\n" +
 	"\vLostPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12$\n" +
@@ -2643,7 +2699,8 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x06effect\x18\a \x01(\tR\x06effect\x12*\n" +
 	"\x11closed_unix_nanos\x18\b \x01(\x03R\x0fclosedUnixNanos\x12'\n" +
 	"\x0fis_acknowledged\x18\t \x01(\bR\x0eisAcknowledged\x12/\n" +
-	"\x04kind\x18( \x01(\x0e2\x1b.quorate.v1.LostPaymentKindR\x04kind\"\x84\x01\n" +
+	"\x04kind\x18( \x01(\x0e2\x1b.quorate.v1.LostPaymentKindR\x04kind\x12.\n" +
+	"\x13is_counted_decision\x18< \x01(\bR\x11isCountedDecision\"\x84\x01\n" +
 	"\x11LostPaymentResult\x12\x1d\n" +
 	"\n" +
 	"sends_held\x18\x01 \x01(\bR\tsendsHeld\x12)\n" +
@@ -2674,7 +2731,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +
 	"\x18unknown_until_unix_nanos\x18\x03 \x01(\x03R\x15unknownUntilUnixNanos\x12?\n" +
 	"\x1creplaceable_until_unix_nanos\x18\x04 \x01(\x03R\x19replaceableUntilUnixNanos\x127\n" +
-	"\x18unknown_since_unix_nanos\x18\x05 \x01(\x03R\x15unknownSinceUnixNanos\"\x99\x05\n" +
+	"\x18unknown_since_unix_nanos\x18\x05 \x01(\x03R\x15unknownSinceUnixNanos\"\xc2\x05\n" +
 	"\fMatchingStep\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06record\x12;\n" +
 	"\adeliver\x18\x02 \x01(\v2\x1f.quorate.v1.LostPaymentDeliveryH\x00R\adeliver\x126\n" +
@@ -2687,7 +2744,8 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x11require_statement\x18\x1e \x01(\fH\x00R\x10requireStatement\x12L\n" +
 	"\x12change_manual_hold\x18( \x01(\v2\x1c.quorate.v1.ManualHoldChangeH\x00R\x10changeManualHold\x12-\n" +
 	"\x11reserve_statement\x18) \x01(\fH\x00R\x10reserveStatement\x12?\n" +
-	"\fsave_listing\x18* \x01(\v2\x1a.quorate.v1.ListingSegmentH\x00R\vsaveListingB\x06\n" +
+	"\fsave_listing\x18* \x01(\v2\x1a.quorate.v1.ListingSegmentH\x00R\vsaveListing\x12'\n" +
+	"\x0eadmit_commands\x18< \x01(\x04H\x00R\radmitCommandsB\x06\n" +
 	"\x04step\"\xea\x02\n" +
 	"\x0eListingSegment\x12\x1d\n" +
 	"\n" +
@@ -2908,6 +2966,7 @@ func file_internal_contract_wire_matching_proto_init() {
 		(*MatchingStep_ChangeManualHold)(nil),
 		(*MatchingStep_ReserveStatement)(nil),
 		(*MatchingStep_SaveListing)(nil),
+		(*MatchingStep_AdmitCommands)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

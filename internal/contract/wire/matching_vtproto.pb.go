@@ -40,6 +40,7 @@ func (m *MatchingState) CloneVT() *MatchingState {
 	r.StatementUnixNanos = m.StatementUnixNanos
 	r.ListingSegmentCount = m.ListingSegmentCount
 	r.StoredSegmentCount = m.StoredSegmentCount
+	r.UnacknowledgedDecisionCount = m.UnacknowledgedDecisionCount
 	if rhs := m.StatementDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -123,6 +124,8 @@ func (m *PaymentHold) CloneVT() *PaymentHold {
 	r.IsStageStable = m.IsStageStable
 	r.IsReleasable = m.IsReleasable
 	r.CanSaveListing = m.CanSaveListing
+	r.RefusesCommands = m.RefusesCommands
+	r.CanAdmitCommands = m.CanAdmitCommands
 	if rhs := m.StatementDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -158,6 +161,7 @@ func (m *LostPayment) CloneVT() *LostPayment {
 	r.ClosedUnixNanos = m.ClosedUnixNanos
 	r.IsAcknowledged = m.IsAcknowledged
 	r.Kind = m.Kind
+	r.IsCountedDecision = m.IsCountedDecision
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -434,6 +438,15 @@ func (m *MatchingStep_SaveListing) CloneVT() isMatchingStep_Step {
 	}
 	r := new(MatchingStep_SaveListing)
 	r.SaveListing = m.SaveListing.CloneVT()
+	return r
+}
+
+func (m *MatchingStep_AdmitCommands) CloneVT() isMatchingStep_Step {
+	if m == nil {
+		return (*MatchingStep_AdmitCommands)(nil)
+	}
+	r := new(MatchingStep_AdmitCommands)
+	r.AdmitCommands = m.AdmitCommands
 	return r
 }
 
@@ -853,6 +866,13 @@ func (m *MatchingState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnacknowledgedDecisionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnacknowledgedDecisionCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.StoredSegmentCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredSegmentCount))
 		i--
@@ -1138,6 +1158,30 @@ func (m *PaymentHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CanAdmitCommands {
+		i--
+		if m.CanAdmitCommands {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.RefusesCommands {
+		i--
+		if m.RefusesCommands {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.CanSaveListing {
 		i--
 		if m.CanSaveListing {
@@ -1290,6 +1334,18 @@ func (m *LostPayment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCountedDecision {
+		i--
+		if m.IsCountedDecision {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Kind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
@@ -1963,6 +2019,20 @@ func (m *MatchingStep_SaveListing) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i--
 		dAtA[i] = 0xd2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *MatchingStep_AdmitCommands) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MatchingStep_AdmitCommands) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdmitCommands))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xe0
 	return len(dAtA) - i, nil
 }
 func (m *ListingSegment) MarshalVT() (dAtA []byte, err error) {
@@ -2951,6 +3021,9 @@ func (m *MatchingState) SizeVT() (n int) {
 	if m.StoredSegmentCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredSegmentCount))
 	}
+	if m.UnacknowledgedDecisionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnacknowledgedDecisionCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3063,6 +3136,12 @@ func (m *PaymentHold) SizeVT() (n int) {
 	if m.CanSaveListing {
 		n += 3
 	}
+	if m.RefusesCommands {
+		n += 3
+	}
+	if m.CanAdmitCommands {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3106,6 +3185,9 @@ func (m *LostPayment) SizeVT() (n int) {
 	}
 	if m.Kind != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Kind))
+	}
+	if m.IsCountedDecision {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3393,6 +3475,15 @@ func (m *MatchingStep_SaveListing) SizeVT() (n int) {
 		l = m.SaveListing.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *MatchingStep_AdmitCommands) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.AdmitCommands))
 	return n
 }
 func (m *ListingSegment) SizeVT() (n int) {
@@ -4176,6 +4267,25 @@ func (m *MatchingState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnacknowledgedDecisionCount", wireType)
+			}
+			m.UnacknowledgedDecisionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnacknowledgedDecisionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4879,6 +4989,46 @@ func (m *PaymentHold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CanSaveListing = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesCommands", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesCommands = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanAdmitCommands", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanAdmitCommands = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5177,6 +5327,26 @@ func (m *LostPayment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCountedDecision", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCountedDecision = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6495,6 +6665,26 @@ func (m *MatchingStep) UnmarshalVT(dAtA []byte) error {
 				m.Step = &MatchingStep_SaveListing{SaveListing: v}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmitCommands", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Step = &MatchingStep_AdmitCommands{AdmitCommands: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9389,6 +9579,25 @@ func (m *MatchingState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnacknowledgedDecisionCount", wireType)
+			}
+			m.UnacknowledgedDecisionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnacknowledgedDecisionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10098,6 +10307,46 @@ func (m *PaymentHold) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CanSaveListing = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesCommands", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesCommands = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanAdmitCommands", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanAdmitCommands = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10405,6 +10654,26 @@ func (m *LostPayment) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCountedDecision", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCountedDecision = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11749,6 +12018,26 @@ func (m *MatchingStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Step = &MatchingStep_SaveListing{SaveListing: v}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmitCommands", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Step = &MatchingStep_AdmitCommands{AdmitCommands: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

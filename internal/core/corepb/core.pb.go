@@ -297,9 +297,11 @@ type Entry struct {
 	// From protocol 4. The round trip from the leader to its farthest running voter, or 0 if all are near.
 	RoundTripMillis uint32 `protobuf:"varint,14,opt,name=round_trip_millis,json=roundTripMillis,proto3" json:"round_trip_millis,omitempty"`
 	// From protocol 4: the leader has a job's run and no payment hold. Only such an entry begins a visit.
-	MayVisitRows  bool `protobuf:"varint,430,opt,name=may_visit_rows,json=mayVisitRows,proto3" json:"may_visit_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayVisitRows bool `protobuf:"varint,430,opt,name=may_visit_rows,json=mayVisitRows,proto3" json:"may_visit_rows,omitempty"`
+	// From protocol 6: an epoch whose loss of archived history an operator has accepted, unless Metadata has it.
+	AcceptedLossEpoch uint64 `protobuf:"varint,640,opt,name=accepted_loss_epoch,json=acceptedLossEpoch,proto3" json:"accepted_loss_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -442,6 +444,13 @@ func (x *Entry) GetMayVisitRows() bool {
 		return x.MayVisitRows
 	}
 	return false
+}
+
+func (x *Entry) GetAcceptedLossEpoch() uint64 {
+	if x != nil {
+		return x.AcceptedLossEpoch
+	}
+	return 0
 }
 
 type Item struct {
@@ -1137,8 +1146,10 @@ type ChannelBatch struct {
 	SenderRootPrefix uint64 `protobuf:"fixed64,15,opt,name=sender_root_prefix,json=senderRootPrefix,proto3" json:"sender_root_prefix,omitempty"`
 	// From protocol 4, of the owner of the reference tables: the newest version that a command has decided.
 	DecidedReferenceVersion uint64 `protobuf:"varint,29,opt,name=decided_reference_version,json=decidedReferenceVersion,proto3" json:"decided_reference_version,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// From protocol 6: no release of a payment hold has followed the sender's Metadata.accepted_loss_epoch.
+	HasAcceptedLoss bool `protobuf:"varint,640,opt,name=has_accepted_loss,json=hasAcceptedLoss,proto3" json:"has_accepted_loss,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChannelBatch) Reset() {
@@ -1274,6 +1285,13 @@ func (x *ChannelBatch) GetDecidedReferenceVersion() uint64 {
 		return x.DecidedReferenceVersion
 	}
 	return 0
+}
+
+func (x *ChannelBatch) GetHasAcceptedLoss() bool {
+	if x != nil {
+		return x.HasAcceptedLoss
+	}
+	return false
 }
 
 type ChannelMessage struct {
@@ -2741,7 +2759,11 @@ type Metadata struct {
 	// Those that no item has named yet. From protocol 5.
 	JobCancellations *JobCancellations `protobuf:"bytes,531,opt,name=job_cancellations,json=jobCancellations,proto3" json:"job_cancellations,omitempty"`
 	// From protocol 5, in order of start_unix_nanos.
-	SendWaits     []*SendWait `protobuf:"bytes,540,rep,name=send_waits,json=sendWaits,proto3" json:"send_waits,omitempty"`
+	SendWaits []*SendWait `protobuf:"bytes,540,rep,name=send_waits,json=sendWaits,proto3" json:"send_waits,omitempty"`
+	// From protocol 6: the last epoch that began with an accepted loss, of this partition or of a peer that confirmed the epoch.
+	AcceptedLossEpoch uint64 `protobuf:"varint,640,opt,name=accepted_loss_epoch,json=acceptedLossEpoch,proto3" json:"accepted_loss_epoch,omitempty"`
+	// From protocol 6: the last epoch of a MatchingStep.admit_commands.
+	AdmittedEpoch uint64 `protobuf:"varint,641,opt,name=admitted_epoch,json=admittedEpoch,proto3" json:"admitted_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3047,6 +3069,20 @@ func (x *Metadata) GetSendWaits() []*SendWait {
 		return x.SendWaits
 	}
 	return nil
+}
+
+func (x *Metadata) GetAcceptedLossEpoch() uint64 {
+	if x != nil {
+		return x.AcceptedLossEpoch
+	}
+	return 0
+}
+
+func (x *Metadata) GetAdmittedEpoch() uint64 {
+	if x != nil {
+		return x.AdmittedEpoch
+	}
+	return 0
 }
 
 // SendBacklog reports a module's share of a home's send queue, rounded down to 0 or to one of its limits.
@@ -5964,7 +6000,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a\"internal/contract/wire/index.proto\x1a!internal/contract/wire/send.proto\x1a\x1einternal/core/corepb/job.proto\"\xfb\x04\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a\"internal/contract/wire/index.proto\x1a!internal/contract/wire/send.proto\x1a\x1einternal/core/corepb/job.proto\"\xac\x05\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -5982,7 +6018,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\x12(\n" +
 	"\x0fgateway_configs\x18\x8e\x02 \x01(\fR\x0egatewayConfigs\x12*\n" +
 	"\x11round_trip_millis\x18\x0e \x01(\rR\x0froundTripMillis\x12%\n" +
-	"\x0emay_visit_rows\x18\xae\x03 \x01(\bR\fmayVisitRows\"\x8e\v\n" +
+	"\x0emay_visit_rows\x18\xae\x03 \x01(\bR\fmayVisitRows\x12/\n" +
+	"\x13accepted_loss_epoch\x18\x80\x05 \x01(\x04R\x11acceptedLossEpoch\"\x8e\v\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -6038,7 +6075,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"?\n" +
 	"\rChannelCursor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x88\x05\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xb5\x05\n" +
 	"\fChannelBatch\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x12!\n" +
 	"\fsender_epoch\x18\x02 \x01(\x04R\vsenderEpoch\x124\n" +
@@ -6056,7 +6093,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"epoch_ends\x18\xe6\x01 \x01(\fR\tepochEnds\x12!\n" +
 	"\fsender_index\x18\x0e \x01(\x04R\vsenderIndex\x12,\n" +
 	"\x12sender_root_prefix\x18\x0f \x01(\x06R\x10senderRootPrefix\x12:\n" +
-	"\x19decided_reference_version\x18\x1d \x01(\x04R\x17decidedReferenceVersion\"\xa9\x06\n" +
+	"\x19decided_reference_version\x18\x1d \x01(\x04R\x17decidedReferenceVersion\x12+\n" +
+	"\x11has_accepted_loss\x18\x80\x05 \x01(\bR\x0fhasAcceptedLoss\"\xa9\x06\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
@@ -6189,7 +6227,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xc7\x0f\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\"\xa0\x10\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -6233,7 +6271,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0eawaited_cursor\x18\x92\x03 \x01(\fR\rawaitedCursor\x12O\n" +
 	"\x11job_cancellations\x18\x93\x04 \x01(\v2!.quorate.core.v1.JobCancellationsR\x10jobCancellations\x129\n" +
 	"\n" +
-	"send_waits\x18\x9c\x04 \x03(\v2\x19.quorate.core.v1.SendWaitR\tsendWaits\"e\n" +
+	"send_waits\x18\x9c\x04 \x03(\v2\x19.quorate.core.v1.SendWaitR\tsendWaits\x12/\n" +
+	"\x13accepted_loss_epoch\x18\x80\x05 \x01(\x04R\x11acceptedLossEpoch\x12&\n" +
+	"\x0eadmitted_epoch\x18\x81\x05 \x01(\x04R\radmittedEpoch\"e\n" +
 	"\vSendBacklog\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +

@@ -37,6 +37,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.CorrectedEpochUnixNanos = m.CorrectedEpochUnixNanos
 	r.RoundTripMillis = m.RoundTripMillis
 	r.MayVisitRows = m.MayVisitRows
+	r.AcceptedLossEpoch = m.AcceptedLossEpoch
 	if rhs := m.Seed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -446,6 +447,7 @@ func (m *ChannelBatch) CloneVT() *ChannelBatch {
 	r.SenderIndex = m.SenderIndex
 	r.SenderRootPrefix = m.SenderRootPrefix
 	r.DecidedReferenceVersion = m.DecidedReferenceVersion
+	r.HasAcceptedLoss = m.HasAcceptedLoss
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1100,6 +1102,8 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.RoundTripMillis = m.RoundTripMillis
 	r.FinishedKeysUnixNanos = m.FinishedKeysUnixNanos
 	r.JobCancellations = m.JobCancellations.CloneVT()
+	r.AcceptedLossEpoch = m.AcceptedLossEpoch
+	r.AdmittedEpoch = m.AdmittedEpoch
 	if rhs := m.Sends; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.SendQueueState }); ok {
 			r.Sends = vtpb.CloneVT()
@@ -2227,6 +2231,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptedLossEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedLossEpoch))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MayVisitRows {
 		i--
 		if m.MayVisitRows {
@@ -3163,6 +3174,18 @@ func (m *ChannelBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasAcceptedLoss {
+		i--
+		if m.HasAcceptedLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.EpochEnds) > 0 {
 		i -= len(m.EpochEnds)
@@ -4796,6 +4819,20 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AdmittedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdmittedEpoch))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.AcceptedLossEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedLossEpoch))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.SendWaits) > 0 {
 		for iNdEx := len(m.SendWaits) - 1; iNdEx >= 0; iNdEx-- {
@@ -7939,6 +7976,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.MayVisitRows {
 		n += 3
 	}
+	if m.AcceptedLossEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptedLossEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8387,6 +8427,9 @@ func (m *ChannelBatch) SizeVT() (n int) {
 	l = len(m.EpochEnds)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasAcceptedLoss {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9209,6 +9252,12 @@ func (m *Metadata) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AcceptedLossEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptedLossEpoch))
+	}
+	if m.AdmittedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdmittedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10733,6 +10782,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayVisitRows = bool(v != 0)
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedLossEpoch", wireType)
+			}
+			m.AcceptedLossEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptedLossEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12749,6 +12817,26 @@ func (m *ChannelBatch) UnmarshalVT(dAtA []byte) error {
 				m.EpochEnds = []byte{}
 			}
 			iNdEx = postIndex
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAcceptedLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAcceptedLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17636,6 +17724,44 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedLossEpoch", wireType)
+			}
+			m.AcceptedLossEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptedLossEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 641:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmittedEpoch", wireType)
+			}
+			m.AdmittedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdmittedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24596,6 +24722,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayVisitRows = bool(v != 0)
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedLossEpoch", wireType)
+			}
+			m.AcceptedLossEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptedLossEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26604,6 +26749,26 @@ func (m *ChannelBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EpochEnds = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAcceptedLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAcceptedLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31420,6 +31585,44 @@ func (m *Metadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedLossEpoch", wireType)
+			}
+			m.AcceptedLossEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptedLossEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 641:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmittedEpoch", wireType)
+			}
+			m.AdmittedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdmittedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
