@@ -38,6 +38,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 
 ## Transactions and reads
 
+- [placement-unit](placement-unit.md): The set of entities that no split separates, and the IDs of stripes
 - [commit-protocol](commit-protocol.md): The protocol of cross-partition commits
 - [commit-comparison](commit-comparison.md): Linear commit against timestamp order
 - [decider-receipt](decider-receipt.md): The decider's leaf is the receipt

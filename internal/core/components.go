@@ -95,6 +95,9 @@ func newMachine(config Config) *Machine {
 	return m
 }
 
+// GetLocator returns the partition's ID and placement table.
+func (m *Machine) GetLocator() *state.Locator { return &m.locator }
+
 // GetLineage returns the Lineage of m.
 func (m *Machine) GetLineage() *lineage.Lineage { return &m.lineage }
 

@@ -14,7 +14,7 @@ import (
 )
 
 func (p *testPartition) checkInvariants(store *kvtest.Store) error {
-	return invariants.Check(store, invariants.Memory{Status: p.GetStatus(), IsLocked: p.GetHolds().IsLocked})
+	return invariants.Check(store, invariants.Memory{Status: p.GetStatus(), IsLocked: p.GetHolds().IsLocked, IsLocal: p.GetLocator().IsLocal})
 }
 
 // storeEditor changes a copy of a store, with valid checksums.
@@ -68,6 +68,8 @@ func TestEachInvariantCanFail(t *testing.T) {
 
 	editMetadata := func(edit func(*corepb.Metadata)) func(*storeEditor) { return editFirst(state.MetadataKey, edit) }
 	for expected, damage := range map[string]func(*storeEditor){
+		"key prefix '?' has no family":    copyFirst(state.RowPrefix, 0, '?'),
+		"account:b/1\" of another":        copyFirst(state.RowPrefix, len("raccount:"), 'b'),
 		"stored tree size is":             editMetadata(func(m *corepb.Metadata) { m.TreeSize++ }),
 		"dedup_record_count is 1":         deleteFirst(state.DedupPrefix),
 		"period_dedup_record_count is":    editMetadata(func(m *corepb.Metadata) { m.PeriodDedupRecordCount++ }),

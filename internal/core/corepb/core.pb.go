@@ -1309,11 +1309,14 @@ type ChannelMessage struct {
 	//	*ChannelMessage_JobReport
 	//	*ChannelMessage_ExpiryRound
 	//	*ChannelMessage_ExpiryVerdict
+	//	*ChannelMessage_Split
 	Body isChannelMessage_Body `protobuf_oneof:"body"`
 	// The version of the reference tables that is active on the sender.
 	ReferenceVersion uint64 `protobuf:"varint,82,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From protocol 6: the last plan to whose table the sender has switched, or 0. The message waits until its receiver has too.
+	SwitchedPlanNumber uint64 `protobuf:"varint,14,opt,name=switched_plan_number,json=switchedPlanNumber,proto3" json:"switched_plan_number,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChannelMessage) Reset() {
@@ -1452,9 +1455,25 @@ func (x *ChannelMessage) GetExpiryVerdict() *ExpiryVerdict {
 	return nil
 }
 
+func (x *ChannelMessage) GetSplit() *SplitMessage {
+	if x != nil {
+		if x, ok := x.Body.(*ChannelMessage_Split); ok {
+			return x.Split
+		}
+	}
+	return nil
+}
+
 func (x *ChannelMessage) GetReferenceVersion() uint64 {
 	if x != nil {
 		return x.ReferenceVersion
+	}
+	return 0
+}
+
+func (x *ChannelMessage) GetSwitchedPlanNumber() uint64 {
+	if x != nil {
+		return x.SwitchedPlanNumber
 	}
 	return 0
 }
@@ -1512,6 +1531,11 @@ type ChannelMessage_ExpiryVerdict struct {
 	ExpiryVerdict *ExpiryVerdict `protobuf:"bytes,232,opt,name=expiry_verdict,json=expiryVerdict,proto3,oneof"`
 }
 
+type ChannelMessage_Split struct {
+	// From protocol 6.
+	Split *SplitMessage `protobuf:"bytes,15,opt,name=split,proto3,oneof"`
+}
+
 func (*ChannelMessage_Prepare) isChannelMessage_Body() {}
 
 func (*ChannelMessage_Outcome) isChannelMessage_Body() {}
@@ -1533,6 +1557,8 @@ func (*ChannelMessage_JobReport) isChannelMessage_Body() {}
 func (*ChannelMessage_ExpiryRound) isChannelMessage_Body() {}
 
 func (*ChannelMessage_ExpiryVerdict) isChannelMessage_Body() {}
+
+func (*ChannelMessage_Split) isChannelMessage_Body() {}
 
 // ReferenceUpdate takes the reference tables from the previous version to version.
 type ReferenceUpdate struct {
@@ -6000,7 +6026,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a\"internal/contract/wire/index.proto\x1a!internal/contract/wire/send.proto\x1a\x1einternal/core/corepb/job.proto\"\xac\x05\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a internal/contract/wire/api.proto\x1a$internal/contract/wire/archive.proto\x1a#internal/contract/wire/effect.proto\x1a#internal/contract/wire/expiry.proto\x1a\"internal/contract/wire/index.proto\x1a!internal/contract/wire/send.proto\x1a\x1einternal/core/corepb/job.proto\x1a internal/core/corepb/split.proto\"\xac\x05\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -6094,7 +6120,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\fsender_index\x18\x0e \x01(\x04R\vsenderIndex\x12,\n" +
 	"\x12sender_root_prefix\x18\x0f \x01(\x06R\x10senderRootPrefix\x12:\n" +
 	"\x19decided_reference_version\x18\x1d \x01(\x04R\x17decidedReferenceVersion\x12+\n" +
-	"\x11has_accepted_loss\x18\x80\x05 \x01(\bR\x0fhasAcceptedLoss\"\xa9\x06\n" +
+	"\x11has_accepted_loss\x18\x80\x05 \x01(\bR\x0fhasAcceptedLoss\"\x92\a\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
@@ -6107,8 +6133,10 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"job_report\x18\xf1\x01 \x01(\v2\x1a.quorate.core.v1.JobReportH\x00R\tjobReport\x12B\n" +
 	"\fexpiry_round\x18\xe7\x01 \x01(\v2\x1c.quorate.core.v1.ExpiryRoundH\x00R\vexpiryRound\x12H\n" +
-	"\x0eexpiry_verdict\x18\xe8\x01 \x01(\v2\x1e.quorate.core.v1.ExpiryVerdictH\x00R\rexpiryVerdict\x12+\n" +
-	"\x11reference_version\x18R \x01(\x04R\x10referenceVersionB\x06\n" +
+	"\x0eexpiry_verdict\x18\xe8\x01 \x01(\v2\x1e.quorate.core.v1.ExpiryVerdictH\x00R\rexpiryVerdict\x125\n" +
+	"\x05split\x18\x0f \x01(\v2\x1d.quorate.core.v1.SplitMessageH\x00R\x05split\x12+\n" +
+	"\x11reference_version\x18R \x01(\x04R\x10referenceVersion\x120\n" +
+	"\x14switched_plan_number\x18\x0e \x01(\x04R\x12switchedPlanNumberB\x06\n" +
 	"\x04body\"\xad\x02\n" +
 	"\x0fReferenceUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
@@ -6630,20 +6658,21 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*JobCancellations)(nil),      // 72: quorate.core.v1.JobCancellations
 	(*JobDirective)(nil),          // 73: quorate.core.v1.JobDirective
 	(*JobReport)(nil),             // 74: quorate.core.v1.JobReport
-	(*wire.SendFailure)(nil),      // 75: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),      // 76: quorate.v1.CausePeriod
-	(*JobControl)(nil),            // 77: quorate.core.v1.JobControl
-	(*JobVisit)(nil),              // 78: quorate.core.v1.JobVisit
-	(*wire.IndexInputs)(nil),      // 79: quorate.v1.IndexInputs
-	(*wire.Rejection)(nil),        // 80: quorate.v1.Rejection
-	(*wire.Intent)(nil),           // 81: quorate.v1.Intent
-	(*wire.MissingIndexScan)(nil), // 82: quorate.v1.MissingIndexScan
-	(*wire.SendQueueState)(nil),   // 83: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),     // 84: quorate.v1.ArchiveState
-	(*wire.IndexStatus)(nil),      // 85: quorate.v1.IndexStatus
-	(*wire.DependentRow)(nil),     // 86: quorate.v1.DependentRow
-	(*wire.ExpiryStatus)(nil),     // 87: quorate.v1.ExpiryStatus
-	(*wire.Receipt)(nil),          // 88: quorate.v1.Receipt
+	(*SplitMessage)(nil),          // 75: quorate.core.v1.SplitMessage
+	(*wire.SendFailure)(nil),      // 76: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),      // 77: quorate.v1.CausePeriod
+	(*JobControl)(nil),            // 78: quorate.core.v1.JobControl
+	(*JobVisit)(nil),              // 79: quorate.core.v1.JobVisit
+	(*wire.IndexInputs)(nil),      // 80: quorate.v1.IndexInputs
+	(*wire.Rejection)(nil),        // 81: quorate.v1.Rejection
+	(*wire.Intent)(nil),           // 82: quorate.v1.Intent
+	(*wire.MissingIndexScan)(nil), // 83: quorate.v1.MissingIndexScan
+	(*wire.SendQueueState)(nil),   // 84: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),     // 85: quorate.v1.ArchiveState
+	(*wire.IndexStatus)(nil),      // 86: quorate.v1.IndexStatus
+	(*wire.DependentRow)(nil),     // 87: quorate.v1.DependentRow
+	(*wire.ExpiryStatus)(nil),     // 88: quorate.v1.ExpiryStatus
+	(*wire.Receipt)(nil),          // 89: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	5,   // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
@@ -6678,85 +6707,86 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	74,  // 29: quorate.core.v1.ChannelMessage.job_report:type_name -> quorate.core.v1.JobReport
 	38,  // 30: quorate.core.v1.ChannelMessage.expiry_round:type_name -> quorate.core.v1.ExpiryRound
 	39,  // 31: quorate.core.v1.ChannelMessage.expiry_verdict:type_name -> quorate.core.v1.ExpiryVerdict
-	19,  // 32: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	64,  // 33: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	75,  // 34: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	13,  // 35: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	15,  // 36: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	76,  // 37: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	77,  // 38: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
-	78,  // 39: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
-	64,  // 40: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	18,  // 41: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	18,  // 42: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	17,  // 43: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	13,  // 44: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	16,  // 45: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	33,  // 46: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
-	79,  // 47: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
-	34,  // 48: quorate.core.v1.Attempt.expiry:type_name -> quorate.core.v1.ExpiryTransaction
-	19,  // 49: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,   // 50: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	18,  // 51: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	80,  // 52: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	19,  // 53: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	81,  // 54: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	17,  // 55: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	13,  // 56: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	21,  // 57: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
-	82,  // 58: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
-	83,  // 59: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	84,  // 60: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	26,  // 61: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	27,  // 62: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	25,  // 63: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	24,  // 64: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	23,  // 65: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
-	23,  // 66: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
-	42,  // 67: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
-	72,  // 68: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
-	14,  // 69: quorate.core.v1.Metadata.send_waits:type_name -> quorate.core.v1.SendWait
-	85,  // 70: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
-	35,  // 71: quorate.core.v1.ExpiryTransaction.deletions:type_name -> quorate.core.v1.OwnerDeletion
-	86,  // 72: quorate.core.v1.OwnerDeletion.dependents:type_name -> quorate.v1.DependentRow
-	2,   // 73: quorate.core.v1.OwnerDeletion.veto:type_name -> quorate.core.v1.DeletionVeto
-	86,  // 74: quorate.core.v1.DependentMark.row:type_name -> quorate.v1.DependentRow
-	36,  // 75: quorate.core.v1.ExpiringOwner.dependents:type_name -> quorate.core.v1.DependentMark
-	33,  // 76: quorate.core.v1.ExpiryRound.floor:type_name -> quorate.core.v1.ExpiryFloor
-	37,  // 77: quorate.core.v1.ExpiryRound.owners:type_name -> quorate.core.v1.ExpiringOwner
-	33,  // 78: quorate.core.v1.ExpiryVerdict.floor:type_name -> quorate.core.v1.ExpiryFloor
-	36,  // 79: quorate.core.v1.ExpiryVerdict.marks:type_name -> quorate.core.v1.DependentMark
-	33,  // 80: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
-	86,  // 81: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
-	87,  // 82: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
-	88,  // 83: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	80,  // 84: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	15,  // 85: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	11,  // 86: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	9,   // 87: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	9,   // 88: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	9,   // 89: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	10,  // 90: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	3,   // 91: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	63,  // 92: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	61,  // 93: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	62,  // 94: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	58,  // 95: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	60,  // 96: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	56,  // 97: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
-	59,  // 98: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
-	55,  // 99: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
-	53,  // 100: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
-	54,  // 101: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
-	6,   // 102: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
-	6,   // 103: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
-	18,  // 104: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	57,  // 105: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	75,  // 32: quorate.core.v1.ChannelMessage.split:type_name -> quorate.core.v1.SplitMessage
+	19,  // 33: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	64,  // 34: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	76,  // 35: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	13,  // 36: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	15,  // 37: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	77,  // 38: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	78,  // 39: quorate.core.v1.Send.job_control:type_name -> quorate.core.v1.JobControl
+	79,  // 40: quorate.core.v1.Send.job_visit:type_name -> quorate.core.v1.JobVisit
+	64,  // 41: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	18,  // 42: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	18,  // 43: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	17,  // 44: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	13,  // 45: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	16,  // 46: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	33,  // 47: quorate.core.v1.Attempt.expiry_floors:type_name -> quorate.core.v1.ExpiryFloor
+	80,  // 48: quorate.core.v1.Attempt.index_inputs:type_name -> quorate.v1.IndexInputs
+	34,  // 49: quorate.core.v1.Attempt.expiry:type_name -> quorate.core.v1.ExpiryTransaction
+	19,  // 50: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,   // 51: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	18,  // 52: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	81,  // 53: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	19,  // 54: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	82,  // 55: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	17,  // 56: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	13,  // 57: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	21,  // 58: quorate.core.v1.Outcome.deciding_entry:type_name -> quorate.core.v1.DecidingEntry
+	83,  // 59: quorate.core.v1.Outcome.missing_index_scan:type_name -> quorate.v1.MissingIndexScan
+	84,  // 60: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	85,  // 61: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	26,  // 62: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	27,  // 63: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	25,  // 64: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	24,  // 65: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	23,  // 66: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	23,  // 67: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	42,  // 68: quorate.core.v1.Metadata.expiries:type_name -> quorate.core.v1.ExpiryState
+	72,  // 69: quorate.core.v1.Metadata.job_cancellations:type_name -> quorate.core.v1.JobCancellations
+	14,  // 70: quorate.core.v1.Metadata.send_waits:type_name -> quorate.core.v1.SendWait
+	86,  // 71: quorate.core.v1.IndexState.status:type_name -> quorate.v1.IndexStatus
+	35,  // 72: quorate.core.v1.ExpiryTransaction.deletions:type_name -> quorate.core.v1.OwnerDeletion
+	87,  // 73: quorate.core.v1.OwnerDeletion.dependents:type_name -> quorate.v1.DependentRow
+	2,   // 74: quorate.core.v1.OwnerDeletion.veto:type_name -> quorate.core.v1.DeletionVeto
+	87,  // 75: quorate.core.v1.DependentMark.row:type_name -> quorate.v1.DependentRow
+	36,  // 76: quorate.core.v1.ExpiringOwner.dependents:type_name -> quorate.core.v1.DependentMark
+	33,  // 77: quorate.core.v1.ExpiryRound.floor:type_name -> quorate.core.v1.ExpiryFloor
+	37,  // 78: quorate.core.v1.ExpiryRound.owners:type_name -> quorate.core.v1.ExpiringOwner
+	33,  // 79: quorate.core.v1.ExpiryVerdict.floor:type_name -> quorate.core.v1.ExpiryFloor
+	36,  // 80: quorate.core.v1.ExpiryVerdict.marks:type_name -> quorate.core.v1.DependentMark
+	33,  // 81: quorate.core.v1.ExpiredDependents.floor:type_name -> quorate.core.v1.ExpiryFloor
+	87,  // 82: quorate.core.v1.ExpiredDependents.rows:type_name -> quorate.v1.DependentRow
+	88,  // 83: quorate.core.v1.ExpiryState.status:type_name -> quorate.v1.ExpiryStatus
+	89,  // 84: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	81,  // 85: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	15,  // 86: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	11,  // 87: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	9,   // 88: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	9,   // 89: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	9,   // 90: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	10,  // 91: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	3,   // 92: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	63,  // 93: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	61,  // 94: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	62,  // 95: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	58,  // 96: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	60,  // 97: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	56,  // 98: quorate.core.v1.PeerMessage.epoch_age:type_name -> quorate.core.v1.EpochAge
+	59,  // 99: quorate.core.v1.PeerMessage.time_floor:type_name -> quorate.core.v1.TimeFloor
+	55,  // 100: quorate.core.v1.PeerMessage.archive_request:type_name -> quorate.core.v1.ArchiveRequest
+	53,  // 101: quorate.core.v1.PeerMessage.segment_request:type_name -> quorate.core.v1.SegmentRequest
+	54,  // 102: quorate.core.v1.PeerMessage.segment_reply:type_name -> quorate.core.v1.SegmentReply
+	6,   // 103: quorate.core.v1.SegmentRequest.mark:type_name -> quorate.core.v1.ArchiveMark
+	6,   // 104: quorate.core.v1.SegmentReply.mark:type_name -> quorate.core.v1.ArchiveMark
+	18,  // 105: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	57,  // 106: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	107, // [107:107] is the sub-list for method output_type
+	107, // [107:107] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -6765,6 +6795,7 @@ func file_internal_core_corepb_core_proto_init() {
 		return
 	}
 	file_internal_core_corepb_job_proto_init()
+	file_internal_core_corepb_split_proto_init()
 	file_internal_core_corepb_core_proto_msgTypes[1].OneofWrappers = []any{
 		(*Item_Command)(nil),
 		(*Item_Query)(nil),
@@ -6797,6 +6828,7 @@ func file_internal_core_corepb_core_proto_init() {
 		(*ChannelMessage_JobReport)(nil),
 		(*ChannelMessage_ExpiryRound)(nil),
 		(*ChannelMessage_ExpiryVerdict)(nil),
+		(*ChannelMessage_Split)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -484,6 +484,7 @@ func (m *ChannelMessage) CloneVT() *ChannelMessage {
 	}
 	r := new(ChannelMessage)
 	r.ReferenceVersion = m.ReferenceVersion
+	r.SwitchedPlanNumber = m.SwitchedPlanNumber
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isChannelMessage_Body }).CloneVT()
 	}
@@ -594,6 +595,15 @@ func (m *ChannelMessage_ExpiryVerdict) CloneVT() isChannelMessage_Body {
 	}
 	r := new(ChannelMessage_ExpiryVerdict)
 	r.ExpiryVerdict = m.ExpiryVerdict.CloneVT()
+	return r
+}
+
+func (m *ChannelMessage_Split) CloneVT() isChannelMessage_Body {
+	if m == nil {
+		return (*ChannelMessage_Split)(nil)
+	}
+	r := new(ChannelMessage_Split)
+	r.Split = m.Split.CloneVT()
 	return r
 }
 
@@ -3349,6 +3359,11 @@ func (m *ChannelMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.SwitchedPlanNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SwitchedPlanNumber))
+		i--
+		dAtA[i] = 0x70
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3406,6 +3421,25 @@ func (m *ChannelMessage_Send) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *ChannelMessage_Split) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChannelMessage_Split) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Split != nil {
+		size, err := m.Split.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	return len(dAtA) - i, nil
 }
@@ -8444,6 +8478,9 @@ func (m *ChannelMessage) SizeVT() (n int) {
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.SwitchedPlanNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SwitchedPlanNumber))
+	}
 	if m.ReferenceVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReferenceVersion))
 	}
@@ -8483,6 +8520,18 @@ func (m *ChannelMessage_Send) SizeVT() (n int) {
 	_ = l
 	if m.Send != nil {
 		l = m.Send.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *ChannelMessage_Split) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Split != nil {
+		l = m.Split.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -13009,6 +13058,66 @@ func (m *ChannelMessage) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &ChannelMessage_Send{Send: v}
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchedPlanNumber", wireType)
+			}
+			m.SwitchedPlanNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SwitchedPlanNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Split", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*ChannelMessage_Split); ok {
+				if err := oneof.Split.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SplitMessage{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &ChannelMessage_Split{Split: v}
 			}
 			iNdEx = postIndex
 		case 80:
@@ -26941,6 +27050,66 @@ func (m *ChannelMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Body = &ChannelMessage_Send{Send: v}
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchedPlanNumber", wireType)
+			}
+			m.SwitchedPlanNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SwitchedPlanNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Split", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*ChannelMessage_Split); ok {
+				if err := oneof.Split.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SplitMessage{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &ChannelMessage_Split{Split: v}
 			}
 			iNdEx = postIndex
 		case 80:

@@ -21,6 +21,7 @@ import (
 type Memory struct {
 	Status   *wire.PartitionStatus
 	IsLocked func(entity string) bool
+	IsLocal  func(entity string) bool
 	// MayHaveCorruptRows is true while a test has damaged the modules' rows. No invariant then reads them.
 	MayHaveCorruptRows bool
 }
@@ -38,6 +39,7 @@ func Check(store kv.Store, memory Memory) error {
 	c.store.Init(store, &state.BufferSlot{Buffers: &state.Buffers{}})
 	c.store.ReadRecord([]byte{state.MetadataKey}, &c.metadata)
 	c.requireEqual("stored tree size", c.metadata.TreeSize, memory.Status.TreeSize)
+	c.checkOwners()
 	c.checkDedupRecords()
 	c.checkLocks()
 	c.checkChannels()

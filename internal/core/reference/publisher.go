@@ -46,7 +46,8 @@ const (
 const (
 	stagedUpdateSuffix   = 's' // -> ReferenceUpdate
 	decidedOutcomeSuffix = 'o' // -> Outcome of the command that is being published, on the owner
-	tableSizeSuffix      = 't' // table -> its counted bytes, as a varint after RowFormat, on the owner
+	// table -> its counted bytes, as a varint after RowFormat, on the owner
+	tableSizeSuffix = state.ReferenceSizeSuffix
 )
 
 var (

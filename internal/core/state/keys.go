@@ -11,7 +11,7 @@ import (
 )
 
 // The first byte of each key, followed by: the rest of the key -> the value.
-// Integers are big-endian, and 0 is a NUL separator.
+// Integers are big-endian, and 0 is a NUL separator. key_owners.go must classify each prefix.
 const (
 	DeclinedPrefix      = 'D'                    // idempotency key that an operator has resolved as declined -> RowFormat
 	DependentPrefix     = 'E'                    // module, kind, row key -> see package expiry; 0, entity -> AwaitedTimes
@@ -141,6 +141,9 @@ func GetRowTable(key []byte) []byte {
 	table, _, _ := bytes.Cut(rest, []byte{0})
 	return table
 }
+
+// ReferenceSizeSuffix follows PublicationPrefix in the keys of the sizes of the reference tables.
+const ReferenceSizeSuffix = 't'
 
 // ReferenceOwnerEntity is on the owner of the reference tables, and is locked during a publication. No module can name its type.
 const ReferenceOwnerEntity = "reference tables:" + schema.ReferenceEntityID

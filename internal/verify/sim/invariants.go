@@ -14,7 +14,8 @@ func (m *machine) verifyInvariants(executed *core.Machine, store kv.Store) {
 	}
 	status := executed.GetStatus()
 	err := invariants.Check(store, invariants.Memory{
-		Status: status, IsLocked: executed.GetHolds().IsLocked, MayHaveCorruptRows: m.hasDiverged && m.simulation.nemesis.isReplicaCorrupt,
+		Status: status, IsLocked: executed.GetHolds().IsLocked, IsLocal: executed.GetLocator().IsLocal,
+		MayHaveCorruptRows: m.hasDiverged && m.simulation.nemesis.isReplicaCorrupt,
 	})
 	m.simulation.require(err == nil, "invariant of partition %d on node %s after log index %d: %v", status.Partition, m.id, status.AppliedIndex, err)
 	m.simulation.expiry.verifyExpiryInvariants(status, store)
