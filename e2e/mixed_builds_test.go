@@ -63,6 +63,9 @@ func TestMixedBuildsApplyEntriesAlike(t *testing.T) {
 //ci:cpus 4
 func TestMixedBuildsApplyEntriesOfProtocol4Alike(t *testing.T) { verifyMixedBuilds(t, fourthRelease) }
 
+//ci:cpus 4
+func TestMixedBuildsApplyEntriesOfProtocol5Alike(t *testing.T) { verifyMixedBuilds(t, fifthRelease) }
+
 var tenantTokenArguments = []string{"token", "create", "clinic", "--role", "submit", "--tenant", "r01/P"}
 
 // requireNoCallersBeforeUpgrade holds whichever build takes the request or leads the control group.

@@ -39,6 +39,7 @@ var (
 	secondRelease       = release{"fc25118", version.Second, "X1", "TEST-25"}
 	thirdRelease        = release{"9722a29", version.Third, "X1", "TEST-25"}
 	fourthRelease       = release{"3cee434d", version.Fourth, "X1", "TEST-25"}
+	fifthRelease        = release{"0ce8378c", version.Fifth, "X1", "TEST-25"}
 	releasedFixturePath = firstRelease.getFixturePath()
 )
 
@@ -47,7 +48,7 @@ func (r release) getFixturePath() string {
 }
 
 func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
-	for _, source := range []release{firstRelease, secondRelease, thirdRelease, fourthRelease} {
+	for _, source := range []release{firstRelease, secondRelease, thirdRelease, fourthRelease, fifthRelease} {
 		t.Run(source.commit, func(t *testing.T) { test(t, source) })
 	}
 }

@@ -74,6 +74,11 @@ func TestUpgradeFromReleasedProtocol4UnderLoad(t *testing.T) {
 	verifyUpgradeUnderLoad(t, fourthRelease)
 }
 
+//ci:cpus 4
+func TestUpgradeFromReleasedProtocol5UnderLoad(t *testing.T) {
+	verifyUpgradeUnderLoad(t, fifthRelease)
+}
+
 // The released binary writes the configs, builds the claims module and runs the gateway stub.
 // The clusters of the first two releases reach the third without finalize-upgrade, so builds are mixed under each protocol.
 func verifyUpgradeUnderLoad(t *testing.T, source release) {
@@ -163,6 +168,8 @@ func verifyUpgradeUnderLoad(t *testing.T, source release) {
 	expectedRefusal := "the data directory has format version 3, but this binary supports only version 1"
 	if source == fourthRelease {
 		expectedRefusal = "the data directory has format version 3, but this binary supports only versions up to 2"
+	} else if source == fifthRelease {
+		expectedRefusal = "but this build implements 1-5"
 	}
 	require.Contains(t, string(output), expectedRefusal)
 }

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -166,6 +167,8 @@ func (h *host) forwardAction(ctx context.Context, action *wire.OperatorAction) (
 	defer func() { h.isReplicationFailing.Store(err != nil) }()
 	// A new ID for each attempt, because a cold start makes earlier IDs too old. A repeated leaf is harmless.
 	operationID, hash := uuid.Must(uuid.NewV7()), sha256.Sum256(wire.Marshal(action))
+	// The partition compares the ID's time with the node's clock, which includes wall_offset_file.
+	copy(operationID[:], binary.BigEndian.AppendUint64(nil, uint64(time.Unix(0, h.readWallClock()).UnixMilli()))[2:])
 	// The index is stored, so that retries while the control group is down add no further leaves.
 	if action.LeafIndex == nil {
 		response, err := h.execute(ctx, &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{

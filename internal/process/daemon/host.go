@@ -40,6 +40,7 @@ type host struct {
 	recordRemovals func(context.Context) error
 	checkConfig    func() error
 	describePeers  func() peerhttp.Peers
+	readWallClock  func() (unixNanos int64)
 	clusterSecret  []byte
 	access         *accessRecorder
 	// removalMutex keeps an action from beginning while updateRemovalBlock finds none.
@@ -65,7 +66,7 @@ func (i *instance) openHost() (*host, error) {
 	return &host{
 		Node: i.node, actionSpool: i.newActionSpool(), credentialFile: credentials,
 		executable: i.executable, logger: i.logger, restarts: make(chan struct{}, 1),
-		recordRemovals: i.newRemovalRecorder(i.getTopology), checkConfig: i.checkStoredConfig,
+		recordRemovals: i.newRemovalRecorder(i.getTopology), checkConfig: i.checkStoredConfig, readWallClock: i.runtime.GetUnixNanos,
 		describePeers: i.describePeers, clusterSecret: i.config.ClusterSecret, access: &accessRecorder{instance: i, registry: credentials.registry},
 	}, nil
 }
