@@ -105,7 +105,7 @@ func extractSources(ctx context.Context, directory string) (cacheKey []byte, err
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintln(hash, toolchain, buildEnvironment, buildFlags, stateWalkSource, registrationSource,
+	fmt.Fprintln(hash, toolchain, buildEnvironment, buildFlags, readStateWalkSources(), registrationSource,
 		sandbox.Version, sandbox.DefaultFuelLimit, sandbox.DefaultInstructionLimit, sandbox.DefaultMemoryLimitPages)
 	return hash.Sum(nil), nil
 }

@@ -7,18 +7,10 @@ import (
 	"fmt"
 	"go/token"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/command/modulebuild/hazard"
 )
-
-// captureSource ends the registration file of a package with captures, so that no other file needs an import.
-const captureSource = `
-func quorateKeep[F any](function F, _ ...any) F { return function }
-
-func quorateCapture[T any](name string, pointer *T) *T { return quorateStateWalk.Capture(name, pointer) }
-`
 
 // insertion is text to add at an offset of a file.
 type insertion struct {
@@ -26,41 +18,55 @@ type insertion struct {
 	text   string
 }
 
-// addCaptureSources follows the registration file of own in sources.
-func (r *hazardReport) addCaptureSources(sources map[string]string, own ownPackage, captures []hazard.Capture) error {
-	sources[filepath.Join(own.Dir, registrationFile)] += captureSource
-	insertionsByPath := map[string][]insertion{}
-	insertText := func(at token.Pos, text string) {
-		position := r.positions.PositionFor(at, false)
-		insertionsByPath[position.Filename] = append(insertionsByPath[position.Filename], insertion{position.Offset, text})
-	}
-	for _, capture := range captures {
-		prefix, suffix := "quorateKeep(", ""
+// formatWrapper returns the text before and after the expression of capture.
+func formatWrapper(packagePath string, capture hazard.Capture) (prefix, suffix string) {
+	switch capture.Kind {
+	case hazard.ClosureCapture:
 		for _, variable := range capture.Variables {
-			suffix += fmt.Sprintf(", quorateCapture(%q, &%s)", own.ImportPath+"."+variable.Name(), variable.Name())
+			suffix += fmt.Sprintf(", quorateStateWalk.CaptureVariable(%q, %q, &%s)", packagePath, variable.Name(), variable.Name())
 		}
-		if len(capture.Variables) == 0 {
-			prefix = fmt.Sprintf("quorateCapture(%q, ", own.ImportPath+"."+capture.ReceiverName)
-		}
-		if capture.NeedsAddress {
-			prefix += "&"
-		}
-		insertText(capture.Expression.Pos(), prefix)
-		insertText(capture.Expression.End(), suffix+")")
+		return "quorateStateWalk.Keep(", suffix + ")"
+	case hazard.OnceCapture:
+		return fmt.Sprintf("quorateStateWalk.%s(%q, %q, ", capture.Name, packagePath, "sync."+capture.Name), ")"
+	case hazard.AddressCapture:
+		return fmt.Sprintf("quorateStateWalk.CaptureValue(%q, %q, &", packagePath, capture.Name), ")"
+	default:
+		return fmt.Sprintf("quorateStateWalk.CaptureValue(%q, %q, ", packagePath, capture.Name), ")"
 	}
-	for path, insertions := range insertionsByPath {
-		content, err := os.ReadFile(path)
+}
+
+// addCaptureSources adds the files of current that have a capture.
+func (r *hazardReport) addCaptureSources(generated *overlay, current sourcePackage, stateWalkPath string) error {
+	insertionsByFile := map[*token.File][]insertion{}
+	for _, capture := range current.checked.FindCaptures() {
+		file := r.positions.File(capture.Expression.Pos())
+		prefix, suffix := formatWrapper(current.ImportPath, capture)
+		// At one offset, an enclosing capture opens first and closes last.
+		insertionsByFile[file] = slices.Concat([]insertion{{file.Offset(capture.Expression.End()), suffix}},
+			insertionsByFile[file], []insertion{{file.Offset(capture.Expression.Pos()), prefix}})
+	}
+	if len(insertionsByFile) > 0 {
+		generated.allowGenerics(&current.goPackage)
+	}
+	for _, syntax := range current.checked.Files {
+		file := r.positions.File(syntax.Package)
+		insertions := insertionsByFile[file]
+		if len(insertions) == 0 {
+			continue
+		}
+		content, err := os.ReadFile(file.Name())
 		if err != nil {
 			return err
 		}
-		slices.SortStableFunc(insertions, func(a, b insertion) int { return cmp.Compare(a.offset, b.offset) })
-		if insertions[len(insertions)-1].offset > len(content) {
-			return fmt.Errorf("%s has changed during the build", path)
+		if len(content) != file.Size() {
+			return fmt.Errorf("%s has changed during the build", file.Name())
 		}
+		insertions = append(insertions, insertion{file.Offset(syntax.Name.End()), fmt.Sprintf("; import quorateStateWalk %q", stateWalkPath)})
+		slices.SortStableFunc(insertions, func(a, b insertion) int { return cmp.Compare(a.offset, b.offset) })
 		for _, added := range slices.Backward(insertions) {
 			content = slices.Insert(content, added.offset, []byte(added.text)...)
 		}
-		sources[path] = string(content)
+		generated.sources[file.Name()] = string(content)
 	}
 	return nil
 }

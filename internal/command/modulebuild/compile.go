@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/process/sandbox"
@@ -55,15 +56,15 @@ func CompileWasm(ctx context.Context, directory string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve output path: %w", err)
 	}
-	sources, err := hazards.generateStateSources()
+	generated, err := hazards.generateOverlay()
 	if err != nil {
 		return nil, fmt.Errorf("generate the sources that list the package state: %w", err)
 	}
-	overlayPath, err := writeOverlay(filepath.Dir(outputPath), sources)
+	overlayPath, err := generated.writeFiles(filepath.Dir(outputPath))
 	if err != nil {
 		return nil, fmt.Errorf("write the generated sources: %w", err)
 	}
-	arguments := append([]string{"build", "-o", outputPath, "-overlay", overlayPath, "-tags=" + hazards.getBuildTags()}, buildFlags...)
+	arguments := slices.Concat([]string{"build", "-o", outputPath, "-overlay", overlayPath, "-tags=" + hazards.getBuildTags()}, buildFlags, generated.listBuildFlags())
 	if _, err := runGo(ctx, directory, append(arguments, ".")...); err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ import (
 
 // Directives are comments in the main package.
 const (
-	// allowResetDirective, with an import path or "main", accepts that the package's state is reset after each command.
+	// allowResetDirective, with an import path, a prefix that ends in "/..." or "main", accepts that the state of those packages is reset after each command.
 	allowResetDirective = "//quorate:allow-reset "
 	// instructionLimitDirective, with a number, replaces sandbox.DefaultInstructionLimit.
 	instructionLimitDirective = "//quorate:instruction-limit "
@@ -30,11 +30,19 @@ func listDirectiveArguments(main *hazard.Package, directive string) (arguments [
 	return arguments
 }
 
-func listResettablePaths(main *hazard.Package) []string {
-	paths := listDirectiveArguments(main, allowResetDirective)
-	for index, path := range paths {
-		if path == "main" {
-			paths[index] = main.Types.Path()
+// listResettablePaths returns the packages that the directives of the last one, the main package, name.
+func listResettablePaths(packages []*hazard.Package) (paths []string) {
+	main := packages[len(packages)-1]
+	for _, pattern := range listDirectiveArguments(main, allowResetDirective) {
+		if pattern == "main" {
+			pattern = main.Types.Path()
+		}
+		prefix, isPrefix := strings.CutSuffix(pattern, "/...")
+		paths = append(paths, prefix)
+		for _, current := range packages {
+			if isPrefix && strings.HasPrefix(current.Types.Path(), prefix+"/") {
+				paths = append(paths, current.Types.Path())
+			}
 		}
 	}
 	return paths

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func TestCopyOfTheContextSharesItsMemoryAndGenerator(t *testing.T) {
@@ -78,15 +76,13 @@ func TestBuildAcceptsWritesThatValuesKeepLocal(t *testing.T) {
 	require.Equal(t, 3, replayedCount)
 }
 
-func TestBuildAcceptsAWriteToAnotherElementBesideUncheckedState(t *testing.T) {
+func TestBuildAcceptsAWriteToAnotherElementBesideAOnce(t *testing.T) {
 	t.Parallel()
-	directory := writeKeyedModule(t, "sync", "var shared = []int{1}; var _ = sync.OnceFunc",
+	directory := writeKeyedModule(t, "sync", "var shared = []int{1}; var _ = sync.OnceFunc(func() {})",
 		`lists := [][]int{shared, {1}}; lists[len(lists)-1][0]++; return ""`)
-	_, err := CompileWasm(t.Context(), directory)
-	if err != nil {
-		require.ErrorContains(t, err, "changes the package-level state example.com/external.shared")
-	}
-	knownbug.ExpectFailure(t, "build_refuses_other_element", func() error { return err })
+	_, replayedCount, err := BuildAndReplayTests(t.Context(), directory)
+	require.NoError(t, err)
+	require.Equal(t, 3, replayedCount)
 }
 
 func TestBuildRefusesAnIndirectWriteThatNoResultOfATestShows(t *testing.T) {
@@ -96,23 +92,28 @@ func TestBuildRefusesAnIndirectWriteThatNoResultOfATestShows(t *testing.T) {
 	require.ErrorContains(t, err, "handler changed the package-level state example.com/external.count")
 }
 
-func TestBuildRefusesAnIndirectWriteThatTheSandboxWouldMiss(t *testing.T) {
+func TestBuildRefusesStateThatTheSandboxCannotCheck(t *testing.T) {
 	t.Parallel()
-	for declarations, statement := range map[string]string{
-		"var state = new(int); var _ = sync.OnceFunc": "*alias++",
-		"var state = new(sync.Map)":                   "alias.Store(1, 1)",
-		"var state = make(chan *sync.Mutex, 1)":       "alias <- nil",
-		"var state any = new(sync.Map)":               "alias.(*sync.Map).Store(1, 1)",
+	for expected, declarations := range map[string]string{
+		"example.com/external.state holds an unsafe.Pointer": "var state = any(reflect.ValueOf(new(int)))",
+		"example.com/external.state holds a sync.Map":        "var state sync.Map; func init() { state.Store(1, 1) }",
+		"main.init.0 holds a running goroutine":              "var state = make(chan int); func init() { go func() { for next := 0; ; next++ { state <- next } }() }",
 	} {
-		_, err := CompileWasm(t.Context(), writeKeyedModule(t, "sync", declarations, "alias := state; "+statement+`; return ""`))
-		require.ErrorContains(t, err, "changes the package-level state example.com/external.state", declarations)
+		directory := writeKeyedModule(t, "sync", `import "reflect"; var _, _ = reflect.Int, sync.OnceFunc; `+declarations, `return ""`)
+		_, err := Build(t.Context(), directory)
+		require.ErrorContains(t, err, expected)
+
+		writeSource(t, directory, "allow.go", "package main\n\n"+allowResetDirective+"main\n")
+		_, err = Build(t.Context(), directory)
+		require.NoError(t, err)
 	}
 }
 
-// The analysis does not follow reflection, and the sandbox checks no variable beside this sync.Once.
-func TestOneCallInATestShowsAWriteToUncheckedState(t *testing.T) {
+// The sandbox checks no variable of an exempt package.
+func TestOneCallInATestShowsAWriteToExemptState(t *testing.T) {
 	t.Parallel()
 	const declarations = `import "sync"
+		//quorate:allow-reset main
 		type sequence struct { once sync.Once; last *int64 }
 		var state sequence
 		func (s *sequence) getLast() reflect.Value { s.once.Do(func() { s.last = new(int64) }); return reflect.ValueOf(&s.last).Elem().Elem() }
@@ -135,6 +136,7 @@ func TestOneCallInATestShowsAWriteToUncheckedState(t *testing.T) {
 func TestBuildRepeatsOnlyTheHandlersOfItsOwnModule(t *testing.T) {
 	t.Parallel()
 	const declarations = `import "sync"
+		//quorate:allow-reset main
 		var fakeImport = sdk.NewImport[Row, Row]("fake", "get")
 		var _ = func() bool {
 			module.Imports, module.Handlers[0] = []sdk.AnyImport{fakeImport}, module.Handlers[0].Export()

@@ -24,18 +24,18 @@ const maxFindingCount = 20
 type hazardReport struct {
 	findings []hazard.Finding
 	// resettablePaths holds the packages that the main package exempts.
-	resettablePaths  []string
-	ownPackages      []ownPackage
-	coverage         *hazard.Coverage
-	captures         map[*types.Package][]hazard.Capture
+	resettablePaths []string
+	// sourcePackages are those outside the standard library and the SDK. The main package is the last.
+	sourcePackages   []sourcePackage
+	sdkPaths         []string
 	positions        *token.FileSet
 	instructionLimit uint64
 }
 
-// ownPackage is a package of the author's Go module.
-type ownPackage struct {
+// sourcePackage is a package of the author or of a dependency.
+type sourcePackage struct {
 	goPackage
-	types *types.Package
+	checked *hazard.Package
 }
 
 // analyzeHazards leaves errors in the sources to the compiler.
@@ -47,44 +47,55 @@ func analyzeHazards(ctx context.Context, directory string) (*hazardReport, error
 	positions := token.NewFileSet()
 	imports := &packageImporter{checked: map[string]*types.Package{}, exportFiles: map[string]string{}}
 	imports.compiled = importer.ForCompiler(positions, "gc", imports.openExportFile)
-	var packages, ownSources []*hazard.Package
-	var ownPaths []string
+	var packages []*hazard.Package
 	report := &hazardReport{positions: positions}
 	for _, current := range listed {
+		if current.isSDK() {
+			report.sdkPaths = append(report.sdkPaths, current.ImportPath)
+		}
 		if current.Standard || current.isSDK() {
 			imports.exportFiles[current.ImportPath] = current.Export
 			continue
 		}
 		checked := current.checkTypes(positions, imports)
 		imports.checked[current.ImportPath], packages = checked.Types, append(packages, checked)
-		if current.Module.Main {
-			report.ownPackages = append(report.ownPackages, ownPackage{current, checked.Types})
-			ownPaths, ownSources = append(ownPaths, current.ImportPath), append(ownSources, checked)
-		}
+		report.sourcePackages = append(report.sourcePackages, sourcePackage{current, checked})
 	}
-	report.findings, report.captures = hazard.Find(positions, packages), hazard.FindCaptures(ownSources)
+	report.findings = hazard.Find(positions, packages)
 	if len(packages) > 0 {
-		report.resettablePaths = listResettablePaths(packages[len(packages)-1])
+		report.resettablePaths = listResettablePaths(packages)
 		if report.instructionLimit, err = parseInstructionLimit(packages[len(packages)-1]); err != nil {
 			return nil, err
 		}
 	}
-	report.coverage = hazard.NewCoverage(packages, report.findings, ownPaths, report.resettablePaths)
 	return report, imports.err
 }
 
 // checkPackageState refuses a package that relies on state between commands.
 func (r *hazardReport) checkPackageState() error {
 	refused := slices.DeleteFunc(slices.Clone(r.findings), func(finding hazard.Finding) bool {
-		return finding.Kind != hazard.StateWrite || slices.Contains(r.resettablePaths, finding.PackagePath) ||
-			r.coverage.IsLeftToSandbox(finding)
+		return finding.Kind != hazard.StateWrite || slices.Contains(r.resettablePaths, finding.PackagePath)
 	})
 	if len(refused) == 0 {
 		return nil
 	}
+	var directives []string
+	for _, finding := range refused {
+		directives = append(directives, allowResetDirective+r.formatExemption(finding.PackagePath))
+	}
+	slices.Sort(directives)
 	return fmt.Errorf("%s\nThe cluster resets package state after each command, so a counter, generator or cache "+
-		"starts again. Use ctx.NewID, ctx.GetRandom or a table. If no result depends on that state, "+
-		"add this line to the main package:\n%s%s", formatFindings(refused), allowResetDirective, refused[0].PackagePath)
+		"starts again. Use ctx.NewID, ctx.GetRandom or a table, or set the variable during initialization. If no result depends on that state, "+
+		"add this to the main package:\n%s", formatFindings(refused), strings.Join(slices.Compact(directives), "\n"))
+}
+
+// formatExemption returns the argument of allowResetDirective for a package of the author, or for the whole Go module of a dependency.
+func (r *hazardReport) formatExemption(packagePath string) string {
+	index := slices.IndexFunc(r.sourcePackages, func(current sourcePackage) bool { return current.ImportPath == packagePath })
+	if module := r.sourcePackages[index].Module; !module.Main {
+		return module.Path + "/..."
+	}
+	return packagePath
 }
 
 // getBuildTags links the time zone database, which the sandbox has no files for, into a module that uses it.

@@ -25,17 +25,19 @@ type goPackage struct {
 	ImportPath, Name, Dir              string
 	Standard                           bool
 	GoFiles, EmbedFiles                []string
+	SFiles                             []string
 	Imports, TestImports, XTestImports []string
 	// Export is the path of the compiler's output.
 	Export string
 	Module struct {
-		Path, Dir, GoMod string
-		Main             bool
+		Path, Version, Dir, GoMod, GoVersion string
+		Main                                 bool
+		Replace                              *struct{ Version string }
 	}
 }
 
 // listFieldsFlag omits Export, which would compile the packages.
-const listFieldsFlag = "-json=ImportPath,Name,Dir,Standard,GoFiles,EmbedFiles,Imports,TestImports,XTestImports,Module"
+const listFieldsFlag = "-json=ImportPath,Name,Dir,Standard,GoFiles,EmbedFiles,SFiles,Imports,TestImports,XTestImports,Module"
 
 func (p *goPackage) isSDK() bool { return strings.HasPrefix(p.ImportPath+"/", sdkModulePath+"/sdk/") }
 

@@ -1,100 +1,88 @@
 package modulebuild
 
-// The build adds package statewalk to the author's Go module, and to each of its packages a file that registers the
-// package's variables. They exist only in an overlay of the go command, which cannot extend a downloaded dependency.
+// The build adds package statewalk to the author's Go module, and to each package outside the standard library and the SDK
+// a file that registers the package's variables.
 
 import (
-	_ "embed"
-	"encoding/json"
+	"embed"
 	"fmt"
 	"go/types"
-	"os"
+	"io/fs"
 	"path/filepath"
-	"strconv"
+	"slices"
 	"strings"
 )
 
 const (
 	stateWalkDirectory = "quorate_statewalk"
-	registrationFile   = "zz_quorate_state.go"
 	registrationSource = `package %s
 
 import quorateStateWalk %q
 
 func init() {
-	quorateStateWalk.Register(func(quorateWalker *quorateStateWalk.Walker) {
-%s	}, func(quorateWalker *quorateStateWalk.Walker) {
+	quorateStateWalk.Register(%q, func(quorateWalker *quorateStateWalk.Walker) {
 %s	})
-}
-`
-	transparencySource = `package statewalk
-
-func init() {
-	IsTransparent = func(packagePath string) bool { return packagePath == %s }
 }
 `
 )
 
-//go:embed statewalk/walk.go
-var stateWalkSource string
+//go:embed statewalk/*.go
+var stateWalkFiles embed.FS
 
-//go:embed statewalk/capture.go
-var stateCaptureSource string
-
-// generateStateSources returns the content of each added or changed file by its path.
-func (r *hazardReport) generateStateSources() (map[string]string, error) {
-	sources, checkedCount := map[string]string{}, 0
-	for _, own := range r.ownPackages {
-		var exempt, checked strings.Builder
-		for _, name := range own.types.Scope().Names() {
-			switch variable, isVariable := own.types.Scope().Lookup(name).(*types.Var); {
-			case isVariable && r.coverage.IsChecked(variable):
-				checkedCount++
-				fmt.Fprintf(&checked, "quorateWalker.VisitVariable(%q, &%s)\n", own.ImportPath+"."+name, name)
-			case isVariable:
-				fmt.Fprintf(&exempt, "quorateWalker.VisitVariable(\"\", &%s)\n", name)
-			}
-		}
-		sources[filepath.Join(own.Dir, registrationFile)] =
-			fmt.Sprintf(registrationSource, own.Name, own.Module.Path+"/"+stateWalkDirectory, &exempt, &checked)
-		if own.Name == "main" {
-			sources[filepath.Join(own.Dir, registrationFile)] += "\nfunc init() { quorateStateWalk.EndCaptures() }\n"
-		}
-		if captures := r.captures[own.types]; len(captures) > 0 && r.coverage.ChecksCaptures(own.ImportPath) {
-			checkedCount++
-			if err := r.addCaptureSources(sources, own, captures); err != nil {
-				return nil, err
-			}
-		}
+// readStateWalkSources returns the sources of package statewalk by their file names.
+func readStateWalkSources() map[string]string {
+	sources := map[string]string{}
+	// An embedded file cannot fail to be read.
+	paths, _ := fs.Glob(stateWalkFiles, "statewalk/*.go")
+	for _, path := range paths {
+		content, _ := stateWalkFiles.ReadFile(path)
+		sources[filepath.Base(path)] = string(content)
 	}
-	if checkedCount == 0 {
-		return nil, nil
-	}
-	paths := r.coverage.ListTransparentPaths()
-	for index, path := range paths {
-		paths[index] = strconv.Quote(path)
-	}
-	directory := filepath.Join(r.ownPackages[0].Module.Dir, stateWalkDirectory)
-	sources[filepath.Join(directory, "walk.go")] = stateWalkSource
-	sources[filepath.Join(directory, "transparency.go")] = fmt.Sprintf(transparencySource, strings.Join(paths, " || packagePath == "))
-	sources[filepath.Join(directory, "capture.go")] = stateCaptureSource
-	return sources, nil
+	return sources
 }
 
-// writeOverlay writes sources to outputDirectory, and returns the value for the go command's -overlay.
-func writeOverlay(outputDirectory string, sources map[string]string) (overlayPath string, err error) {
-	replacements := map[string]string{}
-	for path, source := range sources {
-		sourcePath := filepath.Join(outputDirectory, strconv.Itoa(len(replacements))+".go")
-		if err := os.WriteFile(sourcePath, []byte(source), 0o600); err != nil {
-			return "", err
+// getRegistrationName returns a file name that sorts last in the package, so that its init functions run last.
+func (p *goPackage) getRegistrationName() string {
+	return strings.TrimSuffix(slices.Max(p.GoFiles), ".go") + "z_quorate.go"
+}
+
+// generateOverlay returns the added and changed files.
+func (r *hazardReport) generateOverlay() (*overlay, error) {
+	generated := &overlay{sources: map[string]string{}, aliases: map[string]string{}, compilerFlags: map[string]string{}}
+	if slices.ContainsFunc(r.sourcePackages, func(current sourcePackage) bool { return len(current.GoFiles) == 0 }) || len(r.sourcePackages) == 0 {
+		return generated, nil // The compiler reports the missing package.
+	}
+	main := r.sourcePackages[len(r.sourcePackages)-1]
+	stateWalkPath := main.Module.Path + "/" + stateWalkDirectory
+	for _, current := range r.sourcePackages {
+		var visits strings.Builder
+		for _, name := range current.checked.Types.Scope().Names() {
+			if _, isVariable := current.checked.Types.Scope().Lookup(name).(*types.Var); isVariable {
+				fmt.Fprintf(&visits, "quorateWalker.VisitVariable(%q, %q, &%s)\n", current.ImportPath, name, name)
+			}
 		}
-		replacements[path] = sourcePath
+		source := fmt.Sprintf(registrationSource, current.Name, stateWalkPath, current.ImportPath, &visits)
+		if current.Name == "main" {
+			source += "\nfunc init() { quorateStateWalk.EndCaptures() }\n"
+		}
+		generated.sources[filepath.Join(current.Dir, current.getRegistrationName())] = source
+		if err := r.addCaptureSources(generated, current, stateWalkPath); err != nil {
+			return nil, err
+		}
 	}
-	encoded, err := json.Marshal(map[string]any{"Replace": replacements})
-	if err != nil {
-		return "", err
+	sources := readStateWalkSources()
+	sources["exempt.go"] = fmt.Sprintf("package statewalk\n\nfunc init() { ExemptPaths = %#v }\n", r.listExemptPaths())
+	for name, source := range sources {
+		generated.sources[filepath.Join(main.Module.Dir, stateWalkDirectory, name)] = source
 	}
-	overlayPath = filepath.Join(outputDirectory, "overlay.json")
-	return overlayPath, os.WriteFile(overlayPath, encoded, 0o600)
+	return generated, generated.relocateDependencies(r.sourcePackages)
+}
+
+// listExemptPaths returns the packages whose state the sandbox does not check.
+func (r *hazardReport) listExemptPaths() []string {
+	paths := slices.Concat(r.sdkPaths, r.resettablePaths)
+	if slices.Contains(paths, r.sourcePackages[len(r.sourcePackages)-1].ImportPath) {
+		paths = append(paths, "main") // Its path at run time.
+	}
+	return paths
 }

@@ -1,7 +1,6 @@
 package sandbox_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/process/sandbox"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 var buildPackageState = buildOnce("testdata/packagestate", sandbox.Limits{})
@@ -32,7 +30,9 @@ func TestRunThatChangesPackageStateIsRejected(t *testing.T) {
 		".failure": {"error_result"}, ".spare": {"spare_capacity"}, ".sequences": {"nested_slice"}, ".empty": {"map_insertion"},
 		".fees": {"map_deletion", "map_element", "map_pointer"}, ".codeSet": {"set_replacement"}, ".document": {"boxed_interface", "direct_interface"},
 		".total": {"big_integer"}, ".seeded": {"generator"}, ".table": {"array_end"}, "/sequence.last": {"other_package"},
-		"/lazy.count": {"beside_once"}, ".captured": {"captured"}, ".service": {"receiver"}, ".sharedService": {"variable_receiver"},
+		".lazyHolder": {"beside_once"}, ".once": {"once"}, ".sync.OnceValue": {"once_value", "once_result"}, ".tokens": {"channel"},
+		".current": {"atomic_pointer"}, ".registry": {"sync_map"}, ".digest": {"hash"}, ".embedding": {"embedded_receiver"}, ".holder": {"value_receiver"},
+		".late": {"dynamic_creator"}, ".shared": {"shared_creator"}, ".captured": {"captured"}, ".service": {"receiver"}, ".sharedService": {"variable_receiver"},
 	} {
 		for _, name := range names {
 			checked, unchecked := runStateFunction(t, name, true), runStateFunction(t, name, false)
@@ -47,19 +47,9 @@ func TestRunThatChangesPackageStateIsRejected(t *testing.T) {
 
 func TestRunThatLeavesCheckedStateUnchangedIsAccepted(t *testing.T) {
 	for _, name := range []string{
-		"computed_index", "template_copy", "clone", "append", "undone_write", "collection", "exempted_package", "once", "standard_library",
+		"computed_index", "template_copy", "clone", "append", "undone_write", "collection", "exempted_package", "initialized_once", "semaphore", "local_closure", "standard_library",
 		"captured_constant",
 	} {
 		assert.Nil(t, runStateFunction(t, name, true).Rejection, name)
 	}
-}
-
-func TestIndirectWriteToAStructWithAOnceIsRejected(t *testing.T) {
-	outcome := runStateFunction(t, "unchecked", true)
-	knownbug.ExpectFailure(t, "indirect_write_passes_build", func() error {
-		if outcome.Rejection == nil {
-			return errors.New("the run has a result, expected a rejection")
-		}
-		return nil
-	})
 }

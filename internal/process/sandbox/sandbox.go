@@ -52,7 +52,7 @@ func BuildArtifact(ctx context.Context, wasm []byte, limits Limits) (*wire.Artif
 	}
 	defer module.close()
 	if module.listingFailure != nil {
-		return nil, newModuleError("the package-level variables are too large to check for writes (%s): exempt their package with //quorate:allow-reset",
+		return nil, newModuleError("the package state cannot be checked for writes (%s): if no result depends on a change to it, exempt its package with //quorate:allow-reset",
 			module.listingFailure.Message)
 	}
 	artifact.Manifest = module.manifest

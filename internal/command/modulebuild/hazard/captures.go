@@ -1,7 +1,7 @@
 package hazard
 
-// A closure's variables and a method value's receiver have no type at run time, so the sandbox's check cannot find them from
-// a variable. Initialization therefore registers them as it creates them. This file finds those expressions.
+// The variables of a closure and the receiver of a method value have no type at run time, so the sandbox's check cannot find them
+// from a package-level variable. Each expression that creates such a function therefore registers them. This file finds those expressions.
 
 import (
 	"go/ast"
@@ -9,97 +9,52 @@ import (
 	"slices"
 )
 
-// Capture is an expression that initialization evaluates, and whose value may keep state.
+// CaptureKind classifies a Capture.
+type CaptureKind int
+
+const (
+	// ClosureCapture is a function literal with Variables.
+	ClosureCapture CaptureKind = iota
+	// ValueCapture is the operand of a method value, which keeps a copy of it.
+	ValueCapture
+	// AddressCapture is the operand of a method value, which keeps its address.
+	AddressCapture
+	// OnceCapture is a call of sync.OnceFunc, sync.OnceValue or sync.OnceValues.
+	OnceCapture
+)
+
+// Capture is an expression whose value may keep state.
 type Capture struct {
-	// Expression is a function literal, or the receiver of a method value.
+	Kind       CaptureKind
 	Expression ast.Expr
-	// Variables are those that a literal captures. It is empty for a receiver.
-	Variables []*types.Var
-	// ReceiverName is that of a receiver's type. NeedsAddress is true if Expression is that value, and not a pointer to it.
-	ReceiverName string
-	NeedsAddress bool
+	Variables  []*types.Var
+	// Name is that of an operand's type, or of the function of package sync.
+	Name string
 }
 
-type captureFinder struct {
-	functions map[*types.Func]*function
-	isVisited map[*function]bool
-	// isInitialCall has the callees' names in the calls that initialization makes.
-	isInitialCall map[*ast.Ident]bool
-	captures      map[*types.Package][]Capture
-}
-
-// FindCaptures follows the calls by name that initialization makes within packages. It omits the functions that a run may call
-// too: a registered variable is on the heap, so each of those calls would allocate it.
-func FindCaptures(packages []*Package) map[*types.Package][]Capture {
-	finder := &captureFinder{functions: indexFunctions(packages), isVisited: map[*function]bool{}, isInitialCall: map[*ast.Ident]bool{}}
-	finder.visitInitialization(packages)
-	clear(finder.isVisited)
-	for _, owner := range packages {
-		for name := range owner.Info.Uses {
-			if !finder.isInitialCall[name] {
-				finder.excludeFunction(owner, name)
-			}
-		}
-	}
-	finder.visitInitialization(packages)
-	return finder.captures
-}
-
-func (f *captureFinder) visitInitialization(packages []*Package) {
-	f.captures = map[*types.Package][]Capture{}
-	forEachDeclaration(packages, func(owner *Package, declaration ast.Decl) {
-		if declared, isFunction := declaration.(*ast.FuncDecl); !isFunction || declared.Name.Name == "init" && declared.Recv == nil {
-			f.visitCode(owner, declaration)
-		}
-	})
-}
-
-// excludeFunction marks the function that name denotes, if any, and those that it mentions, as visited.
-func (f *captureFinder) excludeFunction(owner *Package, name *ast.Ident) {
-	used, isFunction := owner.Info.Uses[name].(*types.Func)
-	if !isFunction {
-		return
-	}
-	if excluded := f.functions[used.Origin()]; excluded != nil && !f.isVisited[excluded] {
-		f.isVisited[excluded] = true
-		for node := range ast.Preorder(excluded.body) {
-			if mentioned, isName := node.(*ast.Ident); isName {
-				f.excludeFunction(excluded.owner, mentioned)
-			}
-		}
-	}
-}
-
-func (f *captureFinder) visitCode(owner *Package, code ast.Node) {
+// FindCaptures returns every capture of the package, an enclosing one first. Which of them initialization evaluates shows only when it runs.
+func (p *Package) FindCaptures() (captures []Capture) {
 	isCalled := map[ast.Expr]bool{}
-	ast.Inspect(code, func(node ast.Node) bool {
-		switch node := node.(type) {
-		case *ast.CallExpr:
-			isCalled[ast.Unparen(node.Fun)] = true
-			if callee := owner.getCallee(node); callee != nil {
-				f.isInitialCall[getName(node.Fun)] = true
-				f.visitFunction(f.functions[callee.Origin()])
+	for _, file := range p.Files {
+		for node := range ast.Preorder(file) {
+			switch node := node.(type) {
+			case *ast.CallExpr:
+				isCalled[ast.Unparen(node.Fun)] = true
+				if p.isOnceCall(node) {
+					captures = append(captures, Capture{Kind: OnceCapture, Expression: node, Name: p.getCallee(node).Name()})
+				}
+			case *ast.SelectorExpr:
+				if capture, isBound := p.describeReceiver(node); isBound && !isCalled[node] {
+					captures = append(captures, capture)
+				}
+			case *ast.FuncLit:
+				if variables := p.listCapturedVariables(node); len(variables) > 0 && !isCalled[node] {
+					captures = append(captures, Capture{Kind: ClosureCapture, Expression: node, Variables: variables})
+				}
 			}
-		case *ast.SelectorExpr:
-			if capture, isBound := owner.describeReceiver(node); isBound && !isCalled[node] {
-				f.captures[owner.Types] = append(f.captures[owner.Types], capture)
-			}
-		case *ast.FuncLit:
-			if variables := owner.listCapturedVariables(node); len(variables) > 0 && !isCalled[node] {
-				f.captures[owner.Types] = append(f.captures[owner.Types], Capture{Expression: node, Variables: variables})
-			}
-			// The body of another literal may be a handler, whose own closures would then escape to the heap.
-			return isCalled[node]
 		}
-		return true
-	})
-}
-
-func (f *captureFinder) visitFunction(called *function) {
-	if called != nil && !f.isVisited[called] {
-		f.isVisited[called] = true
-		f.visitCode(called.owner, called.body)
 	}
+	return captures
 }
 
 func (p *Package) listCapturedVariables(literal *ast.FuncLit) (variables []*types.Var) {
@@ -114,17 +69,23 @@ func (p *Package) listCapturedVariables(literal *ast.FuncLit) (variables []*type
 	return variables
 }
 
-// describeReceiver reports whether selector binds a method to a pointer, or to the address of its operand.
+// describeReceiver reports whether selector binds a method to its operand.
 func (p *Package) describeReceiver(selector *ast.SelectorExpr) (Capture, bool) {
 	method, operand := p.getBoundMethod(selector), p.Info.Types[selector.X]
 	if method == nil || operand.Type == nil {
 		return Capture{}, false
 	}
-	receiver, hasPointerReceiver := method.Signature().Recv().Type().(*types.Pointer)
-	_, isPointer := types.Unalias(operand.Type).(*types.Pointer)
-	if !hasPointerReceiver || !isPointer && !operand.Addressable() {
-		return Capture{}, false
+	capture, namedType := Capture{Kind: ValueCapture, Expression: selector.X}, types.Unalias(operand.Type)
+	if pointer, isPointer := namedType.(*types.Pointer); isPointer {
+		namedType = pointer.Elem()
+	} else if isPointerType(method.Signature().Recv().Type()) && operand.Addressable() && !isPointerType(namedType.Underlying()) {
+		capture.Kind = AddressCapture
 	}
-	name := types.TypeString(receiver.Elem(), func(*types.Package) string { return "" })
-	return Capture{Expression: selector.X, ReceiverName: name, NeedsAddress: !isPointer}, true
+	capture.Name = types.TypeString(namedType, func(*types.Package) string { return "" })
+	return capture, true
+}
+
+func isPointerType(valueType types.Type) bool {
+	_, isPointer := types.Unalias(valueType).(*types.Pointer)
+	return isPointer
 }

@@ -1,8 +1,8 @@
 // Package hazard finds code that behaves differently in the sandbox than under "go test": writes to
 // package state after initialization, and reads of files, the environment, the clock or global randomness.
 //
-// It follows references between declarations, and not pointers in the heap, so it can both miss a write
-// and report one that never runs. journal/module-fidelity.md explains what covers each of those.
+// It follows references between declarations, and reports only a write that names its variable. That gives an early error
+// with a line number. It is not the guard: the sandbox rejects every run that changes package state (package statewalk).
 package hazard
 
 import (
@@ -42,9 +42,6 @@ type Finding struct {
 	PackagePath string
 	// Name is the variable or the function.
 	Name string
-	// variable is nil unless a StateWrite changes a variable. isDirect is set if the written expression names it.
-	variable *types.Var
-	isDirect bool
 }
 
 func (f Finding) String() string {
@@ -65,27 +62,15 @@ type analysis struct {
 	closures   map[types.Object][]visit
 	findings   map[Finding]bool
 	isAnalyzed map[*types.Package]bool
-	// isOnceValue marks the variables that hold a function of sync.OnceValue or sync.OnceValues.
-	isOnceValue               map[types.Object]bool
-	aliasTables, directTables map[ast.Node]*aliasTable
-	literals                  map[*ast.FuncLit]*function
-	// functionValues and indirectCalls hold the assigned values and the calls of each variable or field of a function type.
-	functionValues map[types.Object][]ownedExpression
-	indirectCalls  map[*types.Var][]*ast.CallExpr
-	// hasSpareCapacity marks the package-level variables with a slice that append may extend without a copy.
-	hasSpareCapacity map[types.Object]bool
+	// isOnceValue marks the variables that hold a result of sync.OnceFunc, sync.OnceValue or sync.OnceValues.
+	isOnceValue map[types.Object]bool
 }
 
 type function struct {
 	body  *ast.BlockStmt
 	owner *Package
-	// parameters begins with the receiver, if there is one.
-	parameters []*types.Var
-	// mutatedRoots is the memory that the function changes through its parameters.
-	mutatedRoots []root
-	signature    *types.Signature
-	// receiverTypes holds the struct types, and the pointers to them, whose method sets include the function.
-	receiverTypes []types.Type
+	// receiver is nil unless the function is a method.
+	receiver *types.Var
 }
 
 // Find returns the findings in packages, ordered by position.
@@ -94,20 +79,13 @@ func Find(positions *token.FileSet, packages []*Package) []Finding {
 		positions: positions, functions: map[*types.Func]*function{}, methods: map[string][]*function{},
 		visited:  map[visit]bool{},
 		closures: map[types.Object][]visit{}, findings: map[Finding]bool{},
-		isAnalyzed: map[*types.Package]bool{}, isOnceValue: map[types.Object]bool{}, aliasTables: map[ast.Node]*aliasTable{},
-		directTables: map[ast.Node]*aliasTable{}, literals: map[*ast.FuncLit]*function{},
-		functionValues: map[types.Object][]ownedExpression{}, indirectCalls: map[*types.Var][]*ast.CallExpr{},
-		hasSpareCapacity: map[types.Object]bool{},
+		isAnalyzed: map[*types.Package]bool{}, isOnceValue: map[types.Object]bool{},
 	}
 	for _, owner := range packages {
 		a.isAnalyzed[owner.Types] = true
 	}
 	forEachDeclaration(packages, a.addOnceValues)
 	forEachDeclaration(packages, a.addFunction)
-	forEachDeclaration(packages, a.addFunctionValues)
-	forEachDeclaration(packages, a.addReceiverTypes)
-	forEachDeclaration(packages, a.addSpareCapacities)
-	a.summarizeFunctions()
 	a.findTimeZoneLookups(packages)
 	forEachDeclaration(packages, func(owner *Package, declaration ast.Decl) {
 		if declared, isFunction := declaration.(*ast.FuncDecl); !isFunction {
@@ -156,32 +134,11 @@ func (a *analysis) addFunction(owner *Package, declaration ast.Decl) {
 	if !found {
 		return
 	}
-	added := &function{body: declared.Body, owner: owner, parameters: listParameters(object), signature: object.Signature()}
+	added := &function{body: declared.Body, owner: owner, receiver: object.Signature().Recv()}
 	if object.Signature().Recv() != nil {
 		a.methods[object.Name()] = append(a.methods[object.Name()], added)
 	}
 	a.functions[object] = added
-}
-
-func (a *analysis) addReceiverTypes(owner *Package, declaration ast.Decl) {
-	for node := range ast.Preorder(declaration) {
-		specification, isType := node.(*ast.TypeSpec)
-		if !isType {
-			continue
-		}
-		declared := owner.Info.TypeOf(specification.Name)
-		if declared == nil || getStruct(declared) == nil {
-			continue
-		}
-		for _, receiverType := range []types.Type{declared, types.NewPointer(declared)} {
-			for selection := range types.NewMethodSet(receiverType).Methods() {
-				if method, isMethod := selection.Obj().(*types.Func); isMethod && a.functions[method.Origin()] != nil {
-					found := a.functions[method.Origin()]
-					found.receiverTypes = append(found.receiverTypes, receiverType)
-				}
-			}
-		}
-	}
 }
 
 func (a *analysis) addOnceValues(owner *Package, declaration ast.Decl) {

@@ -14,8 +14,7 @@ var (
 		`Get|LookupEnv|Environ|ExpandEnv|Hostname|Executable|User|Args|Stdin)|io/ioutil\.(ReadFile|ReadDir|WriteFile)|` +
 		`path/filepath\.(Walk|Glob|Abs)|os/user\.|time\.(Now|Since|Until|Local)$|runtime\.(NumCPU|GOMAXPROCS|Caller)|` +
 		`crypto/rand\.|math/rand(/v2)?\.|hash/maphash\.MakeSeed)`)
-	// A function that runs once is initialization, although the sandbox repeats it in each command.
-	oncePattern = regexp.MustCompile(`^(\(\*sync\.Once\)\.Do|sync\.Once(Func|Value|Values))$`)
+	oncePattern = regexp.MustCompile(`^sync\.Once(Func|Value|Values)$`)
 	// implicitMethodPattern matches the methods of the standard library's interfaces.
 	implicitMethodPattern = regexp.MustCompile(`^(String|GoString|Format|Error|Unwrap|Is|As|(Marshal|Unmarshal|Append)(JSON|Text|Binary|XML)|` +
 		`Gob(En|De)code|Len|Less|Swap|Push|Pop|Read|Write|WriteString|ReadFrom|WriteTo|Int63|Uint64)$`)
@@ -87,9 +86,6 @@ func (a *analysis) determinePhases(current visit, node ast.Node, uses map[ast.No
 	switch node := node.(type) {
 	case *ast.CallExpr:
 		setPhase(current.isHandler, node.Fun)
-		if current.owner.isOnceCall(node) {
-			setPhase(false, node.Args...)
-		}
 	case *ast.ValueSpec:
 		for index, value := range node.Values {
 			a.recordClosure(current, node.Names[index], value)
@@ -120,11 +116,8 @@ func (a *analysis) recordClosure(current visit, name *ast.Ident, value ast.Expr)
 // visitCapturedClosures visits the closures that current names. They outlive initialization with it.
 func (a *analysis) visitCapturedClosures(current visit) {
 	ast.Inspect(current.code, func(node ast.Node) bool {
-		switch node := node.(type) {
-		case *ast.CallExpr:
-			return !current.owner.isOnceCall(node)
-		case *ast.Ident:
-			for _, closure := range a.closures[current.owner.Info.Uses[node]] {
+		if name, isName := node.(*ast.Ident); isName {
+			for _, closure := range a.closures[current.owner.Info.Uses[name]] {
 				a.visitCode(closure)
 			}
 		}
@@ -186,22 +179,21 @@ func hasHandlerSignature(functionType types.Type) bool {
 // recordReceiverWrite takes a function that initialization uses as a value. If that is a handler, its receiver is package state.
 func (a *analysis) recordReceiverWrite(name *ast.Ident, used *types.Func) {
 	for _, reached := range a.getImplementations(used) {
-		isReceiver := func(mutated root) bool { return mutated.variable == reached.signature.Recv() }
-		if slices.ContainsFunc(reached.mutatedRoots, isReceiver) && hasHandlerSignature(used.Type()) {
-			receiverType := strings.TrimPrefix(reached.parameters[0].Type().String(), "*")
+		isReceiver := func(found write) bool { return found.variable == reached.receiver }
+		if reached.receiver != nil && isPointerType(reached.receiver.Type()) && hasHandlerSignature(used.Type()) &&
+			slices.ContainsFunc(a.findDirectWrites(reached.owner, reached.body), isReceiver) {
+			receiverType := strings.TrimPrefix(reached.receiver.Type().String(), "*")
 			a.findings[a.newFinding(StateWrite, name.Pos(), reached.owner, receiverType)] = true
 		}
 	}
 }
 
 func (a *analysis) recordStateWrites(current visit) {
-	for _, found := range a.findWrites(current.owner, current.code) {
+	for _, found := range a.findDirectWrites(current.owner, current.code) {
 		position := found.variable.Pos()
 		isCaptured := current.outlivesCreator && (position < current.code.Pos() || position >= current.code.End())
 		if isPackageLevel(found.variable) || isCaptured {
-			finding := a.newFinding(StateWrite, found.position, found.writer, formatName(found.variable))
-			finding.variable, finding.isDirect = found.variable, found.isDirect
-			a.findings[finding] = true
+			a.findings[a.newFinding(StateWrite, found.position, current.owner, formatName(found.variable))] = true
 		}
 	}
 }

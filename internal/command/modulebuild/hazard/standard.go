@@ -10,7 +10,7 @@ import (
 
 var (
 	// statelessTypePattern matches the types whose methods have no effect on a later result.
-	statelessTypePattern = regexp.MustCompile(`^\*?(error$|sync\.(Mutex|RWMutex|Locker|Once|Pool|WaitGroup|Cond)|` +
+	statelessTypePattern = regexp.MustCompile(`^\*?(error$|sync\.(Mutex|RWMutex|Locker|Pool|WaitGroup|Cond)|` +
 		`strings\.Replacer|time\.Location|encoding/(base32|base64)\.Encoding|crypto/cipher\.(Block|AEAD)$|` +
 		`(regexp|reflect|runtime|context|log|log/slog|os|io/fs|encoding/binary|index/suffixarray|` +
 		`crypto|crypto/(rsa|ecdsa|ecdh|elliptic))\.)`)
@@ -27,11 +27,6 @@ var (
 		`^sort\.(Sort|Stable|Slice|SliceStable|Ints|Strings|Float64s) (x|data) |^errors\.As target |^fmt\.[SF]scan\w* a |` +
 		`\.(Unmarshal|Decode|Read)\w* \w+ (any|interface\{\})$|\.(Read|ReadAt|PutUint\d+) \w* \[\]byte$|^unicode/utf8\.EncodeRune p |` +
 		`^\(\*math/big\.\w+\)\.(\w+ z|QuoRem r|DivMod m|GCD [xy]|MantExp mant) `)
-	// shallowClonePattern matches the functions whose result has the elements of their argument.
-	shallowClonePattern = regexp.MustCompile(`^(slices|maps)\.Clone$`)
-	// viewPattern matches the functions whose result refers to the memory of their receiver or first argument.
-	viewPattern = regexp.MustCompile(`^(\(\*sync(/atomic)?\..*\)\.Load|\(\*container/|\(\*math/big\.\w+\)\.(Num|Denom|Bits)$|` +
-		`\(\*bytes\.Buffer\)\.Bytes|sort\.Reverse|slices\.(Grow|All|Values|Backward)|maps\.(All|Values))`)
 )
 
 // isStandard reports whether object belongs to neither an analyzed package nor the SDK.
@@ -53,6 +48,15 @@ func isMutatedByStandard(callee *types.Func, parameter *types.Var) bool {
 	}
 	return isReference(parameter.Type()) && !statelessTypePattern.MatchString(parameter.Type().String()) &&
 		!readerPattern.MatchString(callee.Name()) && !qualifiedReaderPattern.MatchString(callee.FullName())
+}
+
+// isReference reports whether a copy of a value of valueType shares its memory.
+func isReference(valueType types.Type) bool {
+	switch valueType.Underlying().(type) {
+	case *types.Pointer, *types.Map, *types.Chan, *types.Interface:
+		return true
+	}
+	return false
 }
 
 // isStandardStream reports whether variable is one such as os.Stderr, whose state is outside the module's memory.

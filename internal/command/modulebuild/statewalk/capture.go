@@ -2,51 +2,103 @@
 
 package statewalk
 
+// The build wraps each expression that creates a closure or a method value in one of these functions, which return their operand.
+
 import (
+	"reflect"
 	"runtime"
+	"unsafe"
 	"weak"
 )
 
-// maxCaptureCount bounds the captures of one name, which a loop may create.
-const maxCaptureCount = 1000
-
-// capture refers to a variable or a receiver, without keeping it alive. getPointer returns nil once it has been collected.
+// capture is a variable of a closure, or a method value's receiver. getAddress returns nil once the variable has been collected.
 type capture struct {
-	name       string
-	getPointer func() any
+	packagePath, name string
+	valueType         reflect.Type
+	getAddress        func() unsafe.Pointer
 }
 
 var (
-	captures []capture
-	// captureCounts is nil after initialization.
-	captureCounts = map[string]int{}
+	captures      []capture
+	isInitialized bool
 )
 
-// EndCaptures follows the initialization of the main package, so that a handler's Capture costs only a call.
-func EndCaptures() { captureCounts = nil }
+// EndCaptures follows the initialization of the main package, so that a capture in a handler costs only a branch.
+func EndCaptures() { isInitialized = true }
 
-// Capture adds the memory that is reachable from pointer to the state, if anything still refers to it after initialization.
-func Capture[T any](name string, pointer *T) *T {
-	if captureCounts != nil && captureCounts[name] < maxCaptureCount {
-		captureCounts[name]++
-		reference := weak.Make(pointer)
-		captures = append(captures, capture{name, func() any {
-			if value := reference.Value(); value != nil {
-				return value
-			}
-			return nil
-		}})
+// Keep returns function. Its other arguments are the calls of CaptureVariable for that function's variables.
+func Keep[F any](function F, _ ...bool) F { return function }
+
+// CaptureVariable adds *pointer to the state, if a closure still refers to it after initialization. It does not move the variable to the heap.
+func CaptureVariable[T any](packagePath, name string, pointer *T) bool {
+	if !isInitialized {
+		address := uintptr(unsafe.Pointer(pointer))
+		addVariable(packagePath, name, reflect.TypeFor[T](), *(*unsafe.Pointer)(unsafe.Pointer(&address)))
 	}
-	return pointer
+	return true
 }
 
-func visitCaptures(walker *Walker) {
-	if len(captures) > 0 {
+func addVariable(packagePath, name string, valueType reflect.Type, address unsafe.Pointer) {
+	// A variable on a stack ends with its function, and one without a size has no state.
+	if base, _, _ := findObject(uintptr(address), 0, 0); base != 0 && valueType.Size() > 0 {
+		reference := weak.Make((*byte)(address))
+		captures = append(captures, capture{packagePath, name, valueType, func() unsafe.Pointer { return unsafe.Pointer(reference.Value()) }})
+	}
+}
+
+// CaptureValue adds the memory that value refers to to the state, and returns value.
+func CaptureValue[T any](packagePath, name string, value T) T {
+	if !isInitialized {
+		copied := value
+		captures = append(captures, capture{packagePath, name, reflect.TypeFor[T](), func() unsafe.Pointer { return unsafe.Pointer(&copied) }})
+	}
+	return value
+}
+
+// onceState repeats what the result of sync.OnceValues keeps in a closure of the standard library.
+type onceState[A, B any] struct {
+	hasRun bool
+	first  A
+	second B
+}
+
+// OnceValues adds to the state whether function, a result of sync.OnceValues, has run, and its results.
+func OnceValues[A, B any](packagePath, name string, function func() (A, B)) func() (A, B) {
+	state := CaptureValue(packagePath, name, new(onceState[A, B]))
+	return func() (A, B) {
+		first, second := function()
+		if !state.hasRun {
+			*state = onceState[A, B]{true, first, second}
+		}
+		return first, second
+	}
+}
+
+// OnceValue is OnceValues for a result of sync.OnceValue.
+func OnceValue[T any](packagePath, name string, function func() T) func() T {
+	wrapped := OnceValues(packagePath, name, func() (T, bool) { return function(), true })
+	return func() T { value, _ := wrapped(); return value }
+}
+
+// OnceFunc is OnceValues for a result of sync.OnceFunc.
+func OnceFunc(packagePath, name string, function func()) func() {
+	wrapped := OnceValue(packagePath, name, func() bool { function(); return true })
+	return func() { wrapped() }
+}
+
+// visitCaptures visits the captures of the exempt packages, or those of the others.
+func (w *Walker) visitCaptures(isExempt bool) {
+	if len(captures) > 0 && isExempt {
 		runtime.GC()
 	}
 	for _, captured := range captures {
-		if pointer := captured.getPointer(); pointer != nil {
-			walker.VisitVariable(captured.name, pointer)
+		if isExemptPackage(captured.packagePath) == isExempt {
+			w.visitRoot(captured.packagePath, captured.name, captured.getAddress(), captured.valueType)
 		}
 	}
 }
+
+// findObject returns the base 0 for an address outside the heap. The Go runtime keeps its signature (go.dev/issue/67401).
+//
+//go:linkname findObject runtime.findObject
+func findObject(address, referenceBase, referenceOffset uintptr) (base uintptr, span unsafe.Pointer, objectIndex uintptr)

@@ -1,14 +1,28 @@
 //go:build wasip1
 
-// Package statewalk tells the sandbox which memory a module's package-level variables occupy and refer to.
+// Package statewalk tells the sandbox which memory holds a module's package state.
 //
-// The build adds this file to the author's Go module, so it works with every version of the SDK.
-// The sandbox calls it after capturing the memory image, so no invocation sees its allocations.
+// The sandbox resets a module's memory after each run, so a write to package state would be lost without an error, although
+// "go test" keeps it. The sandbox therefore rejects a run that leaves any of the listed memory changed.
+//
+// The build adds this package to the author's Go module, so it works with every version of the SDK. It gives each package
+// outside the standard library and the SDK a file that registers its variables, and makes each closure and method value
+// register what it captures. The sandbox calls the export once, after capturing the memory image, so no run sees its allocations.
+// The walk follows types from those roots.
+//
+// The invariant is that all memory which a root refers to is listed, with two exceptions: that of a package which
+// //quorate:allow-reset names, and the standard library's caches (coverage.go). Memory without a type cannot be followed,
+// so the listing fails on it, and the build refuses the module.
+//
+// A static alias analysis was rejected: it both missed writes and refused valid programs (journal/package-state-check.md).
 package statewalk
 
 import (
 	"reflect"
 	"runtime"
+	"slices"
+	"strings"
+	"sync"
 	"unsafe"
 )
 
@@ -31,33 +45,47 @@ type array struct {
 	length      int
 }
 
-var (
-	exemptVisitors, checkedVisitors []func(*Walker)
-	// IsTransparent reports whether the struct types of a package are visited. The generated code sets it.
-	IsTransparent func(packagePath string) bool
-)
-
-// Register takes the functions that pass a package's exempt and checked variables to VisitVariable.
-func Register(visitExempt, visitChecked func(*Walker)) {
-	exemptVisitors, checkedVisitors = append(exemptVisitors, visitExempt), append(checkedVisitors, visitChecked)
+// registration is the function that passes the variables of one package to VisitVariable.
+type registration struct {
+	packagePath    string
+	visitVariables func(*Walker)
 }
 
-// listState visits the exempt variables first, so that the memory which they share with others is exempt too.
+var registrations []registration
+
+// Register takes the function that passes the variables of a package to VisitVariable.
+func Register(packagePath string, visitVariables func(*Walker)) {
+	registrations = append(registrations, registration{packagePath, visitVariables})
+}
+
+// listState visits the exempt packages first, so that the memory which they share with others is exempt too.
 //
 //go:wasmexport quorate_list_state
 func listState() {
 	walker := &Walker{isVisited: map[array]bool{}, fieldLists: map[reflect.Type][]reflect.StructField{}}
-	for _, visitVariables := range append(exemptVisitors, checkedVisitors...) {
-		visitVariables(walker)
+	for _, isExempt := range []bool{true, false} {
+		for _, registered := range registrations {
+			if isExemptPackage(registered.packagePath) == isExempt {
+				registered.visitVariables(walker)
+			}
+		}
+		walker.visitCaptures(isExempt)
 	}
-	visitCaptures(walker)
+	walker.reportGoroutines()
 }
 
-// VisitVariable reports the memory that is reachable from pointer, unless name is empty.
-func (w *Walker) VisitVariable(name string, pointer any) {
+// VisitVariable reports the memory that is reachable from pointer, unless packagePath is exempt.
+func (w *Walker) VisitVariable(packagePath, name string, pointer any) {
 	value := reflect.ValueOf(pointer)
-	w.name, w.message = name, append(w.message[:0], name+"\n"...)
-	w.queueArray(value.UnsafePointer(), value.Type().Elem(), 1)
+	w.visitRoot(packagePath, name, value.UnsafePointer(), value.Type().Elem())
+}
+
+func (w *Walker) visitRoot(packagePath, name string, root unsafe.Pointer, rootType reflect.Type) {
+	if w.name = packagePath + "." + name; isExemptPackage(packagePath) {
+		w.name = ""
+	}
+	w.message = append(w.message[:0], w.name+"\n"...)
+	w.queueArray(root, rootType, 1)
 	for len(w.pending) > 0 {
 		last := &w.pending[len(w.pending)-1]
 		last.length--
@@ -81,14 +109,18 @@ func (w *Walker) queueArray(address unsafe.Pointer, elementType reflect.Type, le
 	}
 }
 
-// visitValue follows no function, channel or unsafe.Pointer, whose targets have no type, and omits a slice's spare capacity.
+// visitValue omits a slice's spare capacity, which a harmless append writes. A function has registered its own captures.
 func (w *Walker) visitValue(address unsafe.Pointer, valueType reflect.Type) {
 	switch valueType.Kind() {
 	case reflect.Struct:
-		for _, field := range w.listFields(valueType) {
-			w.visitValue(unsafe.Add(address, field.Offset), field.Type)
-		}
+		w.visitStruct(address, valueType)
 		return
+	case reflect.UnsafePointer:
+		if *(*unsafe.Pointer)(address) != nil {
+			w.reportUncheckable("an unsafe.Pointer or a reflect.Value")
+		}
+	case reflect.Chan:
+		w.visitChannel(*(**channelHeader)(address), valueType.Elem())
 	case reflect.Array:
 		w.queueArray(address, valueType.Elem(), valueType.Len())
 		return
@@ -104,6 +136,32 @@ func (w *Walker) visitValue(address unsafe.Pointer, valueType reflect.Type) {
 		}
 	}
 	w.addRange(address, valueType.Size())
+}
+
+func (w *Walker) visitStruct(address unsafe.Pointer, structType reflect.Type) {
+	switch {
+	case structType == reflect.TypeFor[sync.Map]():
+		// Its nodes are converted between types. Any first use changes the struct itself.
+		if !reflect.NewAt(structType, address).Elem().IsZero() {
+			w.reportUncheckable("a sync.Map that initialization has used")
+		}
+		w.addRange(address, structType.Size())
+	case structType.PkgPath() == "sync/atomic" && strings.HasPrefix(structType.Name(), "Pointer["):
+		// Its first field is a [0]*T, and only the pointer has a size.
+		w.visitValue(address, structType.Field(0).Type.Elem())
+	default:
+		for _, field := range w.listFields(structType) {
+			w.visitValue(unsafe.Add(address, field.Offset), field.Type)
+		}
+	}
+}
+
+// visitChannel covers the channel's length, its buffer, and whether it is closed.
+func (w *Walker) visitChannel(header *channelHeader, elementType reflect.Type) {
+	if header != nil {
+		w.addRange(unsafe.Pointer(header), unsafe.Sizeof(*header))
+		w.queueArray(header.buffer, elementType, header.capacity)
+	}
 }
 
 // visitInterfaceData takes the second word of an interface. That is the value itself if the zero value's is nil.
@@ -138,7 +196,7 @@ func (w *Walker) visitMap(header unsafe.Pointer, mapType reflect.Type) {
 // addGroupRanges covers the slots' control words. They alone show that an entry without a pointer or a nonzero element was replaced.
 func (w *Walker) addGroupRanges(header *mapHeader, groupSize uintptr) {
 	const knownVersion = "go1.26"
-	if version := runtime.Version(); version[:min(len(version), len(knownVersion))] != knownVersion || header.directory == nil {
+	if !strings.HasPrefix(runtime.Version(), knownVersion) || header.directory == nil {
 		return
 	}
 	if header.directoryLength == 0 {
@@ -149,20 +207,11 @@ func (w *Walker) addGroupRanges(header *mapHeader, groupSize uintptr) {
 	}
 }
 
-// listFields returns nothing for a struct that may initialize itself lazily: one of another package, or one with a sync.Once.
+// listFields returns nothing for a struct that the walk omits.
 func (w *Walker) listFields(structType reflect.Type) []reflect.StructField {
 	fields, isCached := w.fieldLists[structType]
-	if isCached {
-		return fields
-	}
-	for index := range structType.NumField() {
-		field := structType.Field(index)
-		isOnce := field.Type.String() == "sync.Once" || field.Type.String() == "*sync.Once"
-		if isOnce || !IsTransparent(structType.PkgPath()) || !IsTransparent(field.PkgPath) {
-			fields = nil
-			break
-		}
-		fields = append(fields, field)
+	if !isCached && !isOmittedStruct(structType) {
+		fields = slices.Collect(structType.Fields())
 	}
 	w.fieldLists[structType] = fields
 	return fields
@@ -176,7 +225,7 @@ func (w *Walker) addRange(address unsafe.Pointer, size uintptr) {
 }
 
 func (w *Walker) flushRanges() {
-	if w.name != "" {
+	if w.name != "" && len(w.message) > len(w.name)+1 {
 		hostLog(unsafe.String(unsafe.SliceData(w.message), len(w.message)))
 	}
 	w.message = w.message[:len(w.name)+1]
@@ -187,8 +236,14 @@ func (w *Walker) flushRanges() {
 //go:wasmimport quorate log
 func hostLog(message string)
 
-// These types have the layouts of maps.Map, maps.table and abi.MapType in addGroupRanges' version of the Go runtime.
+// These types have the layouts of hchan, maps.Map, maps.table and abi.MapType in addGroupRanges' version of the Go runtime.
 type (
+	channelHeader struct {
+		_, capacity int
+		buffer      unsafe.Pointer
+		_           uint16
+		_           uint32
+	}
 	mapHeader struct {
 		_, _ uint64
 		// directory is the only group if directoryLength is 0.

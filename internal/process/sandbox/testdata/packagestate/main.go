@@ -4,6 +4,7 @@
 package main
 
 import (
+	"crypto/sha256"
 	"errors"
 	"math/big"
 	"math/rand/v2"
@@ -14,10 +15,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/process/sandbox/testdata/packagestate/cache"
-	"github.com/nivara-health/quorate/internal/process/sandbox/testdata/packagestate/lazy"
 	"github.com/nivara-health/quorate/internal/process/sandbox/testdata/packagestate/sequence"
 	"github.com/nivara-health/quorate/sdk"
 )
@@ -54,8 +55,7 @@ var (
 	epoch    = time.Unix(0, 0)
 	guarded  struct {
 		sync.RWMutex
-		pool  sync.Pool
-		known sync.Map
+		pool sync.Pool
 	}
 	caches = []any{new(cache.Cache), cache.Shared}
 )
@@ -115,12 +115,39 @@ func (s *service) advance() { steps[0](&s.node) }
 
 var (
 	sharedService service
-	// The check enters no struct with a sync.Once.
-	lazyHolder struct {
+	lazyHolder    struct {
 		_    sync.Once
 		node node
 	}
+	once, initializedOnce sync.Once
+	getUnusedNode         = sync.OnceValue(newCycle)
+	getUsedNode           = sync.OnceValue(newCycle)
+	tokens, semaphore     = make(chan int, 1), make(chan struct{}, 1)
+	current               atomic.Pointer[node]
+	registry              sync.Map
+	digest                = sha256.New()
+	creators              = []func() func(){func() func() { late := 0; return func() { *getAlias(&late)++ } }}
 )
+
+func init() {
+	initializedOnce.Do(func() {})
+	getUsedNode()
+	tokens <- 1
+	current.Store(new(node))
+}
+
+// holder is bound by value, so only its method value refers to its node.
+type holder struct{ target *node }
+
+func (h holder) advance() { steps[0](h.target) }
+
+type embedding struct{ *node }
+
+// newSharedFunction is called by initialization and by a run.
+func newSharedFunction() func() {
+	shared := new(node)
+	return func() { steps[0](shared) }
+}
 
 var functions = map[string]func(){
 	"function_slice":     func() { steps[0](state) },
@@ -158,12 +185,22 @@ var functions = map[string]func(){
 	"generator":         func() { reflect.ValueOf(seeded).Interface().(*rand.Rand).Int() },
 	"array_end":         func() { getAlias(&table)[len(table)-1] = 1 },
 	"other_package":     sequence.Advance,
-	"beside_once":       lazy.CountRate,
 	"rejection":         func() { steps[0](state) },
 	"captured":          newCapturingFunction(),
 	"receiver":          new(service).advance,
 	"variable_receiver": sharedService.advance,
-	"unchecked":         func() { steps[0](&lazyHolder.node) },
+	"beside_once":       func() { steps[0](&lazyHolder.node) },
+	"once":              func() { getAlias(&once).Do(func() {}) },
+	"once_value":        func() { getAlias(getUnusedNode)() },
+	"once_result":       func() { getAlias(getUsedNode)().advance() },
+	"channel":           func() { tokens <- <-tokens + 1 },
+	"atomic_pointer":    func() { current.Load().advance() },
+	"sync_map":          func() { getAlias(&registry).Store(1, 1) },
+	"hash":              func() { _, _ = getAlias(digest).Write([]byte("a")) },
+	"embedded_receiver": embedding{new(node)}.advance,
+	"value_receiver":    holder{new(node)}.advance,
+	"dynamic_creator":   creators[0](),
+	"shared_creator":    newSharedFunction(),
 
 	"captured_constant": newScratchFunction(make([]int, 2, 3)...),
 	"computed_index":    func() { rows := [][]int{spare, {1}}; rows[len(rows)-1][0]++ },
@@ -172,7 +209,9 @@ var functions = map[string]func(){
 	"undone_write":      func() { alias := getAlias(state); alias.step++; alias.step-- },
 	"collection":        func() { newFees(); runtime.GC() },
 	"exempted_package":  func() { reflect.ValueOf(caches[0]).Interface().(*cache.Cache).Use() },
-	"once":              func() { lazy.GetRate() },
+	"initialized_once":  func() { getAlias(&initializedOnce).Do(func() {}); getAlias(getUsedNode)() },
+	"semaphore":         func() { semaphore <- struct{}{}; <-semaphore },
+	"local_closure":     func() { newSharedFunction()() },
 	"template_copy": func() {
 		copied := template
 		if copied.counts == nil {
@@ -185,7 +224,6 @@ var functions = map[string]func(){
 	"standard_library": func() {
 		guarded.Lock()
 		defer guarded.Unlock()
-		guarded.known.Load(1)
 		guarded.pool.Put(pattern.FindString(replacer.Replace("abab" + epoch.String() + total.String())))
 	},
 }
