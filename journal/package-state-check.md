@@ -41,3 +41,25 @@ without the marks and reject valid runs, so it needs a second export and a proto
 A body without captured variables or dynamic calls can start only at the variables that it and its callees mention. Exempting only those would reject falsely: `view = table[1:3]` is written, and `table` is checked.
 So each variable whose type could overlap with them is exempt too (`hazard/memory_shape.go`). Any other body exempts its package and imports, as before. That includes the common struct with a `sync.Once` field whose method fills it.
 The marks in the rewriter remain the next thing to try for those. Captured variables are now [registered by the build](bugs/indirect_write_passes_build.md).
+
+## Checking everything, and deleting the analysis
+
+The analysis (1,477 lines) still alternated between missed writes and false refusals, and took over seven minutes on google/fhir. It had to stay only for the state that the check omitted.
+
+| Option | Result |
+|---|---|
+| Refuse every reachable variable that the check omits | Rejected by reading. The check omitted all dependencies, so moov-io/ach, which changes nothing, would need a directive for each of its packages, and nothing in them would be checked. |
+| Follow the collector's pointer maps from the data segment | Rejected. A Wasm binary has no data symbols, so the runtime's variables cannot be told from a library's. |
+| Excuse the writes inside a `sync.Once` | Rejected, as before: it misses a counter that the body allocates. |
+| Extend the check to all state, and refuse what has no type | Chosen. |
+
+Each of the three obstacles above had a way around it.
+
+- **Dependencies.** The go command refuses an overlay in its module cache, but not one in a replacement directory that exists only in the overlay. The path is relative, so the code hash stays reproducible.
+  The assembler needs a real directory, so a dependency with Wasm assembly must be vendored.
+- **Closures.** Every closure and method value now registers its captures, wherever it is created. `runtime.findObject` shows whether a variable is on the heap, so the registration makes none escape.
+  That costs `submit_claim` 118 of 139,617 fuel, and the artifact of `claims` 60 of 3,419 KiB.
+- **`sync.Once`.** It is no longer special: one that fires in a run has changed package state. It was a trap anyway, since its body ran again in every command.
+
+The price is that a library with a lazy cache needs a directive, and that a path which no test reaches is rejected on the cluster instead of running. That is the safe direction: the alternative was a wrong value.
+moov-io/ach now builds in 13 s without a directive, and its reader passes the check. google/fhir is refused after 22 s, with the three directives that it needs. With them it exceeds a module's memory during initialization. Those times are single runs on three busy cores.

@@ -1,4 +1,4 @@
-# The build refused copies of a package-level template (partly open)
+# The build refused copies of a package-level template
 
 `modules/build_refuses_template_copy`. **Found by** an independent model tester, as a regression of [field_assignment_hides_package_state](field_assignment_hides_package_state.md).
 
@@ -12,7 +12,7 @@ An assignment to an element's field overrides the preceding one to that element.
 
 **Cost.** This fix accepted writes to an empty map and to the result of an `append` with spare capacity. [length_guard_hides_map_write](length_guard_hides_map_write.md) refuses the first again, and part of the second.
 
-**Open** (`build_refuses_other_element`). A write through one element is still refused if another refers to package state and the index is computed, an element is assigned, or the slice or map was passed on.
+**The rest** (`build_refuses_other_element`) ended with [the analysis](../package-state-check.md#checking-everything-and-deleting-the-analysis).
 Constant indexes do not suffice there: after `slices.Reverse(rows)`, `rows[1]` is the shared element. The value of a computed index is undecidable in general.
 So is a write that only a run-time value keeps from package state: a template's nil map that the copy creates, a `Clone` that returns its nil receiver, or a copy-on-write flag. Those were not attempted.
 Ignoring elements again would accept real writes, which is worse than a refusal.

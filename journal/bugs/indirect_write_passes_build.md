@@ -1,4 +1,4 @@
-# The build accepts an indirect write to package state (partly open)
+# The build accepts an indirect write to package state
 
 **Found by** a model developer, as what [library_write_passes_build](library_write_passes_build.md) left open, and by an independent model tester (`modules/build_misses_indirect_state`).
 
@@ -36,10 +36,6 @@ one level of recursion, and the elements of a local slice or map that come from 
 **Captured variables and receivers.** They have no type at run time, so the build's overlay now wraps each closure and method value that initialization creates in a call that registers them (`hazard/captures.go`).
 The registry has weak pointers, so a temporary is neither kept nor walked. No node changes. Cases `captured` and `receiver` fail without it.
 
-**Why no check at run time removes the rest.** A dependency's cache and its counter both change an integer in the image, and only the counter makes a result wrong. Rejecting both would commit a rejection for every use of a library
-such as protobuf. Excusing the writes inside a `sync.Once` misses a counter that its body allocates. Only a second run on the changed memory tells them apart, for that one input, and doubles the cost of each run that fills a cache.
-The replay of the tests makes that comparison. For the same reason the analysis must stay for that state, and with it `build_refuses_other_element`: which element a computed index selects is undecidable.
-
 **A second run in the tests.** For a build, `sdktest` runs each invocation [of the built module](build_repeats_fake.md) again before its commit, and records that run too if it differs. So one call shows a counter, wherever its memory is.
 A project with a counter behind a `sync.Once` and reflection, and a test with one call, built before and is refused now. `TestOneCallInATestShowsAWriteToUncheckedState` in `modulebuild` fails without it. No node changes.
 The build of `claims`, with 28,650 invocations, took 26 to 28 s of CPU in four runs, against 26 s in three. It took 36 to 41 s until the harness kept the hash of its manifest.
@@ -50,9 +46,6 @@ The build of `claims`, with 28,650 invocations, took 26 to 28 s of CPU in four r
 | A second run in the sandbox, without the reset | Not built. The SDK's arena relies on the reset, also in deployed artifacts. |
 | The build wraps each `sync.Once` body, and the host excuses only the writes inside one | Not built. It needs a second export and a protocol rule, and would cover a struct's own fields. It misses what the body allocates, as in the test above, and every dependency, whose variables have no type at run time. |
 
-**Open** for a write that no invocation of a test shows, in the state that the check at run time [omits](../../docs/modules/writing.md#package-state). In the analysis, reflection, function values with several targets, forwarded callbacks, late assignments to a captured variable
-and `error` results were not attempted. [length_guard_hides_map_write](length_guard_hides_map_write.md) has the partial fix for spare capacity.
+**The rest** ended with the analysis: the check at run time now [covers all state](../package-state-check.md#checking-everything-and-deleting-the-analysis) that no directive exempts.
 
-**Tests.** In `internal/command/modulebuild/hazard`, `TestFindFollowsAssignmentsPastABreakOrAReturn`, `TestFindFollowsFunctionValues`, `TestFindFollowsStoresInterfacesLoopsAndRecursion` and `TestFindDistinguishesElements`
-fail without their fixes. In `internal/process/sandbox`, `TestRunThatChangesPackageStateIsRejected` has the forms that the analysis misses,
-and `TestIndirectWriteToAStructWithAOnceIsRejected` is the expected failure.
+**Tests.** `TestRunThatChangesPackageStateIsRejected` in `internal/process/sandbox`, and `TestSandboxChecksTheStateOfADownloadedDependency` and `TestBuildRefusesStateThatTheSandboxCannotCheck` in `modulebuild`.
