@@ -21,7 +21,8 @@ import (
 type Memory struct {
 	Status   *wire.PartitionStatus
 	IsLocked func(entity string) bool
-	IsLocal  func(entity string) bool
+	// IsLocal may be nil, which omits the visit of every key.
+	IsLocal func(entity string) bool
 	// MayHaveCorruptRows is true while a test has damaged the modules' rows. No invariant then reads them.
 	MayHaveCorruptRows bool
 }

@@ -7,6 +7,9 @@ import (
 
 // checkOwners requires that each key has a family, and that the entity of each key that a split would move is local.
 func (c *checker) checkOwners() {
+	if c.IsLocal == nil {
+		return
+	}
 	visit := func(key, value []byte) bool {
 		switch family := state.ClassifyKey(key); {
 		case family == nil:
