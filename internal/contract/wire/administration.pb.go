@@ -303,6 +303,8 @@ type AdministrationRequest struct {
 	//	*AdministrationRequest_ListActions
 	//	*AdministrationRequest_RaiseProtocolVersion
 	//	*AdministrationRequest_GetStatus
+	//	*AdministrationRequest_ProposeSpares
+	//	*AdministrationRequest_AddSpares
 	Operation     isAdministrationRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -390,6 +392,24 @@ func (x *AdministrationRequest) GetGetStatus() bool {
 	return false
 }
 
+func (x *AdministrationRequest) GetProposeSpares() uint32 {
+	if x != nil {
+		if x, ok := x.Operation.(*AdministrationRequest_ProposeSpares); ok {
+			return x.ProposeSpares
+		}
+	}
+	return 0
+}
+
+func (x *AdministrationRequest) GetAddSpares() *SpareList {
+	if x != nil {
+		if x, ok := x.Operation.(*AdministrationRequest_AddSpares); ok {
+			return x.AddSpares
+		}
+	}
+	return nil
+}
+
 type isAdministrationRequest_Operation interface {
 	isAdministrationRequest_Operation()
 }
@@ -416,6 +436,16 @@ type AdministrationRequest_GetStatus struct {
 	GetStatus bool `protobuf:"varint,5,opt,name=get_status,json=getStatus,proto3,oneof"`
 }
 
+type AdministrationRequest_ProposeSpares struct {
+	// From protocol 6. Answered with the SpareList that would bring the cluster to this many partitions. It changes nothing.
+	ProposeSpares uint32 `protobuf:"varint,6,opt,name=propose_spares,json=proposeSpares,proto3,oneof"`
+}
+
+type AdministrationRequest_AddSpares struct {
+	// From protocol 6. A proposal whose memberships the audit authority has signed. Partitions that exist are skipped.
+	AddSpares *SpareList `protobuf:"bytes,7,opt,name=add_spares,json=addSpares,proto3,oneof"`
+}
+
 func (*AdministrationRequest_MergeCredentials) isAdministrationRequest_Operation() {}
 
 func (*AdministrationRequest_RecordAction) isAdministrationRequest_Operation() {}
@@ -425,6 +455,118 @@ func (*AdministrationRequest_ListActions) isAdministrationRequest_Operation() {}
 func (*AdministrationRequest_RaiseProtocolVersion) isAdministrationRequest_Operation() {}
 
 func (*AdministrationRequest_GetStatus) isAdministrationRequest_Operation() {}
+
+func (*AdministrationRequest_ProposeSpares) isAdministrationRequest_Operation() {}
+
+func (*AdministrationRequest_AddSpares) isAdministrationRequest_Operation() {}
+
+// SpareList describes empty partitions, with consecutive IDs.
+type SpareList struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Spares []*Spare               `protobuf:"bytes,1,rep,name=spares,proto3" json:"spares,omitempty"`
+	// In a proposal: the founding membership of partition 0, which identifies the audit authority.
+	FirstMembership string `protobuf:"bytes,2,opt,name=first_membership,json=firstMembership,proto3" json:"first_membership,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SpareList) Reset() {
+	*x = SpareList{}
+	mi := &file_internal_contract_wire_administration_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpareList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpareList) ProtoMessage() {}
+
+func (x *SpareList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_administration_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpareList.ProtoReflect.Descriptor instead.
+func (*SpareList) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_administration_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SpareList) GetSpares() []*Spare {
+	if x != nil {
+		return x.Spares
+	}
+	return nil
+}
+
+func (x *SpareList) GetFirstMembership() string {
+	if x != nil {
+		return x.FirstMembership
+	}
+	return ""
+}
+
+type Spare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The founders. The first is the preferred leader.
+	Target []uint32 `protobuf:"varint,1,rep,packed,name=target,proto3" json:"target,omitempty"`
+	// The founding membership, which names the partition and the founders' keys. In a proposal it has no signature.
+	Membership    string `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spare) Reset() {
+	*x = Spare{}
+	mi := &file_internal_contract_wire_administration_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spare) ProtoMessage() {}
+
+func (x *Spare) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_administration_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spare.ProtoReflect.Descriptor instead.
+func (*Spare) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_administration_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Spare) GetTarget() []uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *Spare) GetMembership() string {
+	if x != nil {
+		return x.Membership
+	}
+	return ""
+}
 
 type ListActionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -437,7 +579,7 @@ type ListActionsRequest struct {
 
 func (x *ListActionsRequest) Reset() {
 	*x = ListActionsRequest{}
-	mi := &file_internal_contract_wire_administration_proto_msgTypes[4]
+	mi := &file_internal_contract_wire_administration_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +591,7 @@ func (x *ListActionsRequest) String() string {
 func (*ListActionsRequest) ProtoMessage() {}
 
 func (x *ListActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_administration_proto_msgTypes[4]
+	mi := &file_internal_contract_wire_administration_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +604,7 @@ func (x *ListActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActionsRequest.ProtoReflect.Descriptor instead.
 func (*ListActionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_administration_proto_rawDescGZIP(), []int{4}
+	return file_internal_contract_wire_administration_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListActionsRequest) GetAfterId() []byte {
@@ -488,7 +630,7 @@ type OperatorActionList struct {
 
 func (x *OperatorActionList) Reset() {
 	*x = OperatorActionList{}
-	mi := &file_internal_contract_wire_administration_proto_msgTypes[5]
+	mi := &file_internal_contract_wire_administration_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +642,7 @@ func (x *OperatorActionList) String() string {
 func (*OperatorActionList) ProtoMessage() {}
 
 func (x *OperatorActionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_administration_proto_msgTypes[5]
+	mi := &file_internal_contract_wire_administration_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +655,7 @@ func (x *OperatorActionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorActionList.ProtoReflect.Descriptor instead.
 func (*OperatorActionList) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_administration_proto_rawDescGZIP(), []int{5}
+	return file_internal_contract_wire_administration_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OperatorActionList) GetActions() []*OperatorAction {
@@ -557,15 +699,26 @@ const file_internal_contract_wire_administration_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\rR\x06status\x12\"\n" +
 	"\n" +
 	"leaf_index\x18\t \x01(\x04H\x00R\tleafIndex\x88\x01\x01B\r\n" +
-	"\v_leaf_index\"\xcf\x02\n" +
+	"\v_leaf_index\"\xb0\x03\n" +
 	"\x15AdministrationRequest\x12H\n" +
 	"\x11merge_credentials\x18\x01 \x01(\v2\x19.quorate.v1.CredentialSetH\x00R\x10mergeCredentials\x12A\n" +
 	"\rrecord_action\x18\x02 \x01(\v2\x1a.quorate.v1.OperatorActionH\x00R\frecordAction\x12C\n" +
 	"\flist_actions\x18\x03 \x01(\v2\x1e.quorate.v1.ListActionsRequestH\x00R\vlistActions\x126\n" +
 	"\x16raise_protocol_version\x18\x04 \x01(\rH\x00R\x14raiseProtocolVersion\x12\x1f\n" +
 	"\n" +
-	"get_status\x18\x05 \x01(\bH\x00R\tgetStatusB\v\n" +
-	"\toperation\"E\n" +
+	"get_status\x18\x05 \x01(\bH\x00R\tgetStatus\x12'\n" +
+	"\x0epropose_spares\x18\x06 \x01(\rH\x00R\rproposeSpares\x126\n" +
+	"\n" +
+	"add_spares\x18\a \x01(\v2\x15.quorate.v1.SpareListH\x00R\taddSparesB\v\n" +
+	"\toperation\"a\n" +
+	"\tSpareList\x12)\n" +
+	"\x06spares\x18\x01 \x03(\v2\x11.quorate.v1.SpareR\x06spares\x12)\n" +
+	"\x10first_membership\x18\x02 \x01(\tR\x0ffirstMembership\"?\n" +
+	"\x05Spare\x12\x16\n" +
+	"\x06target\x18\x01 \x03(\rR\x06target\x12\x1e\n" +
+	"\n" +
+	"membership\x18\x02 \x01(\tR\n" +
+	"membership\"E\n" +
 	"\x12ListActionsRequest\x12\x19\n" +
 	"\bafter_id\x18\x01 \x01(\fR\aafterId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"J\n" +
@@ -584,26 +737,30 @@ func file_internal_contract_wire_administration_proto_rawDescGZIP() []byte {
 	return file_internal_contract_wire_administration_proto_rawDescData
 }
 
-var file_internal_contract_wire_administration_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_contract_wire_administration_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_contract_wire_administration_proto_goTypes = []any{
 	(*Credential)(nil),            // 0: quorate.v1.Credential
 	(*CredentialSet)(nil),         // 1: quorate.v1.CredentialSet
 	(*OperatorAction)(nil),        // 2: quorate.v1.OperatorAction
 	(*AdministrationRequest)(nil), // 3: quorate.v1.AdministrationRequest
-	(*ListActionsRequest)(nil),    // 4: quorate.v1.ListActionsRequest
-	(*OperatorActionList)(nil),    // 5: quorate.v1.OperatorActionList
+	(*SpareList)(nil),             // 4: quorate.v1.SpareList
+	(*Spare)(nil),                 // 5: quorate.v1.Spare
+	(*ListActionsRequest)(nil),    // 6: quorate.v1.ListActionsRequest
+	(*OperatorActionList)(nil),    // 7: quorate.v1.OperatorActionList
 }
 var file_internal_contract_wire_administration_proto_depIdxs = []int32{
 	0, // 0: quorate.v1.CredentialSet.credentials:type_name -> quorate.v1.Credential
 	1, // 1: quorate.v1.AdministrationRequest.merge_credentials:type_name -> quorate.v1.CredentialSet
 	2, // 2: quorate.v1.AdministrationRequest.record_action:type_name -> quorate.v1.OperatorAction
-	4, // 3: quorate.v1.AdministrationRequest.list_actions:type_name -> quorate.v1.ListActionsRequest
-	2, // 4: quorate.v1.OperatorActionList.actions:type_name -> quorate.v1.OperatorAction
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 3: quorate.v1.AdministrationRequest.list_actions:type_name -> quorate.v1.ListActionsRequest
+	4, // 4: quorate.v1.AdministrationRequest.add_spares:type_name -> quorate.v1.SpareList
+	5, // 5: quorate.v1.SpareList.spares:type_name -> quorate.v1.Spare
+	2, // 6: quorate.v1.OperatorActionList.actions:type_name -> quorate.v1.OperatorAction
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_administration_proto_init() }
@@ -618,6 +775,8 @@ func file_internal_contract_wire_administration_proto_init() {
 		(*AdministrationRequest_ListActions)(nil),
 		(*AdministrationRequest_RaiseProtocolVersion)(nil),
 		(*AdministrationRequest_GetStatus)(nil),
+		(*AdministrationRequest_ProposeSpares)(nil),
+		(*AdministrationRequest_AddSpares)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -625,7 +784,7 @@ func file_internal_contract_wire_administration_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_administration_proto_rawDesc), len(file_internal_contract_wire_administration_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1217,6 +1217,7 @@ type Response struct {
 	//	*Response_FailedSends
 	//	*Response_Jobs
 	//	*Response_OperatorActions
+	//	*Response_ProposedSpares
 	//	*Response_Feed
 	Detail        isResponse_Detail `protobuf_oneof:"detail"`
 	unknownFields protoimpl.UnknownFields
@@ -1490,6 +1491,15 @@ func (x *Response) GetOperatorActions() *OperatorActionList {
 	return nil
 }
 
+func (x *Response) GetProposedSpares() *SpareList {
+	if x != nil {
+		if x, ok := x.Detail.(*Response_ProposedSpares); ok {
+			return x.ProposedSpares
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetFeed() *FeedResponse {
 	if x != nil {
 		if x, ok := x.Detail.(*Response_Feed); ok {
@@ -1543,6 +1553,10 @@ type Response_OperatorActions struct {
 	OperatorActions *OperatorActionList `protobuf:"bytes,40,opt,name=operator_actions,json=operatorActions,proto3,oneof"`
 }
 
+type Response_ProposedSpares struct {
+	ProposedSpares *SpareList `protobuf:"bytes,41,opt,name=proposed_spares,json=proposedSpares,proto3,oneof"`
+}
+
 type Response_Feed struct {
 	Feed *FeedResponse `protobuf:"bytes,90,opt,name=feed,proto3,oneof"`
 }
@@ -1566,6 +1580,8 @@ func (*Response_FailedSends) isResponse_Detail() {}
 func (*Response_Jobs) isResponse_Detail() {}
 
 func (*Response_OperatorActions) isResponse_Detail() {}
+
+func (*Response_ProposedSpares) isResponse_Detail() {}
 
 func (*Response_Feed) isResponse_Detail() {}
 
@@ -2752,7 +2768,9 @@ type ClusterDescription struct {
 	// The request asked for a current catalog, and the control group's leader has not confirmed this one.
 	IsCatalogUnconfirmed bool `protobuf:"varint,120,opt,name=is_catalog_unconfirmed,json=isCatalogUnconfirmed,proto3" json:"is_catalog_unconfirmed,omitempty"`
 	// The names of the gateways in the node's config.
-	Gateways      []string `protobuf:"bytes,130,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	Gateways []string `protobuf:"bytes,130,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// From protocol 6: the partitions that run, but are not in the placement table. Their IDs follow those of partitions.
+	Spares        []*GroupDescription `protobuf:"bytes,140,rep,name=spares,proto3" json:"spares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2853,6 +2871,13 @@ func (x *ClusterDescription) GetIsCatalogUnconfirmed() bool {
 func (x *ClusterDescription) GetGateways() []string {
 	if x != nil {
 		return x.Gateways
+	}
+	return nil
+}
+
+func (x *ClusterDescription) GetSpares() []*GroupDescription {
+	if x != nil {
+		return x.Spares
 	}
 	return nil
 }
@@ -3236,8 +3261,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xf9\n" +
-	"\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xbb\v\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -3272,7 +3296,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"effect_key\x18\x1a \x01(\tH\x00R\teffectKey\x12?\n" +
 	"\ffailed_sends\x182 \x01(\v2\x1a.quorate.v1.FailedSendListH\x00R\vfailedSends\x12)\n" +
 	"\x04jobs\x183 \x01(\v2\x13.quorate.v1.JobListH\x00R\x04jobs\x12K\n" +
-	"\x10operator_actions\x18( \x01(\v2\x1e.quorate.v1.OperatorActionListH\x00R\x0foperatorActions\x12.\n" +
+	"\x10operator_actions\x18( \x01(\v2\x1e.quorate.v1.OperatorActionListH\x00R\x0foperatorActions\x12@\n" +
+	"\x0fproposed_spares\x18) \x01(\v2\x15.quorate.v1.SpareListH\x00R\x0eproposedSpares\x12.\n" +
 	"\x04feed\x18Z \x01(\v2\x18.quorate.v1.FeedResponseH\x00R\x04feedB\b\n" +
 	"\x06detail\"9\n" +
 	"\tRejection\x12\x12\n" +
@@ -3391,7 +3416,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\vleader_node\x18\x02 \x01(\rR\n" +
 	"leaderNode\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"\x11\n" +
-	"\x0fDescribeRequest\"\xd7\x04\n" +
+	"\x0fDescribeRequest\"\x8e\x05\n" +
 	"\x12ClusterDescription\x12-\n" +
 	"\acatalog\x18\x01 \x01(\v2\x13.quorate.v1.CatalogR\acatalog\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12^\n" +
@@ -3405,7 +3430,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x124\n" +
 	"\x16is_catalog_unconfirmed\x18x \x01(\bR\x14isCatalogUnconfirmed\x12\x1b\n" +
-	"\bgateways\x18\x82\x01 \x03(\tR\bgateways\x1aB\n" +
+	"\bgateways\x18\x82\x01 \x03(\tR\bgateways\x125\n" +
+	"\x06spares\x18\x8c\x01 \x03(\v2\x1c.quorate.v1.GroupDescriptionR\x06spares\x1aB\n" +
 	"\x14PlacementGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"[\n" +
@@ -3519,14 +3545,15 @@ var file_internal_contract_wire_api_proto_goTypes = []any{
 	(*FailedSendList)(nil),         // 49: quorate.v1.FailedSendList
 	(*JobList)(nil),                // 50: quorate.v1.JobList
 	(*OperatorActionList)(nil),     // 51: quorate.v1.OperatorActionList
-	(*FeedResponse)(nil),           // 52: quorate.v1.FeedResponse
-	(*OutboxState)(nil),            // 53: quorate.v1.OutboxState
-	(*PartitionActivity)(nil),      // 54: quorate.v1.PartitionActivity
-	(*ExpiryStatus)(nil),           // 55: quorate.v1.ExpiryStatus
-	(*IndexStatus)(nil),            // 56: quorate.v1.IndexStatus
-	(*Subqueue)(nil),               // 57: quorate.v1.Subqueue
-	(*ModuleThrottle)(nil),         // 58: quorate.v1.ModuleThrottle
-	(*Catalog)(nil),                // 59: quorate.v1.Catalog
+	(*SpareList)(nil),              // 52: quorate.v1.SpareList
+	(*FeedResponse)(nil),           // 53: quorate.v1.FeedResponse
+	(*OutboxState)(nil),            // 54: quorate.v1.OutboxState
+	(*PartitionActivity)(nil),      // 55: quorate.v1.PartitionActivity
+	(*ExpiryStatus)(nil),           // 56: quorate.v1.ExpiryStatus
+	(*IndexStatus)(nil),            // 57: quorate.v1.IndexStatus
+	(*Subqueue)(nil),               // 58: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 59: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 60: quorate.v1.Catalog
 }
 var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	32, // 0: quorate.v1.Request.trace:type_name -> quorate.v1.TraceContext
@@ -3565,38 +3592,40 @@ var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	49, // 33: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
 	50, // 34: quorate.v1.Response.jobs:type_name -> quorate.v1.JobList
 	51, // 35: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
-	52, // 36: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
-	16, // 37: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	15, // 38: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
-	16, // 39: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
-	53, // 40: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	30, // 41: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	54, // 42: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
-	19, // 43: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	26, // 44: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
-	25, // 45: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
-	55, // 46: quorate.v1.PartitionStatus.expiries:type_name -> quorate.v1.ExpiryStatus
-	56, // 47: quorate.v1.PartitionStatus.indexes:type_name -> quorate.v1.IndexStatus
-	57, // 48: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
-	58, // 49: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
-	1,  // 50: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 51: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	22, // 52: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	59, // 53: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	31, // 54: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	28, // 55: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	29, // 56: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	29, // 57: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	27, // 58: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
-	23, // 59: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	20, // 60: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	24, // 61: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	21, // 62: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	61, // [61:63] is the sub-list for method output_type
-	59, // [59:61] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	52, // 36: quorate.v1.Response.proposed_spares:type_name -> quorate.v1.SpareList
+	53, // 37: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
+	16, // 38: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
+	15, // 39: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
+	16, // 40: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
+	54, // 41: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	30, // 42: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	55, // 43: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
+	19, // 44: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	26, // 45: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
+	25, // 46: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
+	56, // 47: quorate.v1.PartitionStatus.expiries:type_name -> quorate.v1.ExpiryStatus
+	57, // 48: quorate.v1.PartitionStatus.indexes:type_name -> quorate.v1.IndexStatus
+	58, // 49: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	59, // 50: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 51: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 52: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	22, // 53: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	60, // 54: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	31, // 55: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	28, // 56: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	29, // 57: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	29, // 58: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	29, // 59: quorate.v1.ClusterDescription.spares:type_name -> quorate.v1.GroupDescription
+	27, // 60: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
+	23, // 61: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	20, // 62: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	24, // 63: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	21, // 64: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	63, // [63:65] is the sub-list for method output_type
+	61, // [61:63] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_api_proto_init() }
@@ -3647,6 +3676,7 @@ func file_internal_contract_wire_api_proto_init() {
 		(*Response_FailedSends)(nil),
 		(*Response_Jobs)(nil),
 		(*Response_OperatorActions)(nil),
+		(*Response_ProposedSpares)(nil),
 		(*Response_Feed)(nil),
 	}
 	type x struct{}

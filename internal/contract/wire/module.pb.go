@@ -1565,9 +1565,12 @@ type Catalog struct {
 	// Unset until the control group's first leader has recorded it.
 	Topology *Topology `protobuf:"bytes,30,opt,name=topology,proto3" json:"topology,omitempty"`
 	// A cold start of the control group may have lost deployments. From protocol 3.
-	HasColdStart  bool `protobuf:"varint,40,opt,name=has_cold_start,json=hasColdStart,proto3" json:"has_cold_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasColdStart bool `protobuf:"varint,40,opt,name=has_cold_start,json=hasColdStart,proto3" json:"has_cold_start,omitempty"`
+	// From protocol 6: the signed founding memberships of the last partitions of topology, which
+	// were added after the cluster's creation. Nodes do not send them to clients.
+	AddedMemberships []string `protobuf:"bytes,50,rep,name=added_memberships,json=addedMemberships,proto3" json:"added_memberships,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -1647,6 +1650,13 @@ func (x *Catalog) GetHasColdStart() bool {
 		return x.HasColdStart
 	}
 	return false
+}
+
+func (x *Catalog) GetAddedMemberships() []string {
+	if x != nil {
+		return x.AddedMemberships
+	}
+	return nil
 }
 
 var File_internal_contract_wire_module_proto protoreflect.FileDescriptor
@@ -1767,7 +1777,7 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\rCatalogModule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\bversions\x18\x02 \x03(\v2\x19.quorate.v1.ModuleVersionR\bversions\x12(\n" +
-	"\x10active_code_hash\x18\x03 \x01(\fR\x0eactiveCodeHash\"\xae\x02\n" +
+	"\x10active_code_hash\x18\x03 \x01(\fR\x0eactiveCodeHash\"\xdb\x02\n" +
 	"\aCatalog\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x123\n" +
@@ -1775,7 +1785,8 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\vcredentials\x18\x14 \x03(\v2\x16.quorate.v1.CredentialR\vcredentials\x12)\n" +
 	"\x10protocol_version\x18\x15 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\btopology\x18\x1e \x01(\v2\x14.quorate.v1.TopologyR\btopology\x12$\n" +
-	"\x0ehas_cold_start\x18( \x01(\bR\fhasColdStart*x\n" +
+	"\x0ehas_cold_start\x18( \x01(\bR\fhasColdStart\x12+\n" +
+	"\x11added_memberships\x182 \x03(\tR\x10addedMemberships*x\n" +
 	"\vHandlerKind\x12\x1c\n" +
 	"\x18HANDLER_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HANDLER_KIND_COMMAND\x10\x01\x12\x16\n" +

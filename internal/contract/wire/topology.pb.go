@@ -127,6 +127,58 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_contract_wire_topology_proto_rawDescGZIP(), []int{1}
 }
 
+type GroupState int32
+
+const (
+	// The control group, or a partition of the placement table.
+	GroupState_GROUP_STATE_SERVING GroupState = 0
+	// An added partition whose founders create their replicas. None may exchange a message yet.
+	GroupState_GROUP_STATE_FOUNDING GroupState = 1
+	// An added partition that runs, and has no entities.
+	GroupState_GROUP_STATE_SPARE GroupState = 2
+)
+
+// Enum value maps for GroupState.
+var (
+	GroupState_name = map[int32]string{
+		0: "GROUP_STATE_SERVING",
+		1: "GROUP_STATE_FOUNDING",
+		2: "GROUP_STATE_SPARE",
+	}
+	GroupState_value = map[string]int32{
+		"GROUP_STATE_SERVING":  0,
+		"GROUP_STATE_FOUNDING": 1,
+		"GROUP_STATE_SPARE":    2,
+	}
+)
+
+func (x GroupState) Enum() *GroupState {
+	p := new(GroupState)
+	*p = x
+	return p
+}
+
+func (x GroupState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GroupState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_contract_wire_topology_proto_enumTypes[2].Descriptor()
+}
+
+func (GroupState) Type() protoreflect.EnumType {
+	return &file_internal_contract_wire_topology_proto_enumTypes[2]
+}
+
+func (x GroupState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GroupState.Descriptor instead.
+func (GroupState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_contract_wire_topology_proto_rawDescGZIP(), []int{2}
+}
+
 // Topology is the control group's record of the nodes and of the placement of replicas.
 type Topology struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -295,7 +347,9 @@ type GroupPlacement struct {
 	// The destinations of cancelled moves. Each may still take a vote until the group's leader has reported otherwise.
 	CancelledNodes []uint32 `protobuf:"varint,3,rep,packed,name=cancelled_nodes,json=cancelledNodes,proto3" json:"cancelled_nodes,omitempty"`
 	// The last node of target if it is to replicate without a vote, or else 0. From protocol 4.
-	NonVoter      uint32 `protobuf:"varint,20,opt,name=non_voter,json=nonVoter,proto3" json:"non_voter,omitempty"`
+	NonVoter uint32 `protobuf:"varint,20,opt,name=non_voter,json=nonVoter,proto3" json:"non_voter,omitempty"`
+	// From protocol 6. The partitions that are not in the placement table follow all that are.
+	State         GroupState `protobuf:"varint,30,opt,name=state,proto3,enum=quorate.v1.GroupState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +410,13 @@ func (x *GroupPlacement) GetNonVoter() uint32 {
 		return x.NonVoter
 	}
 	return 0
+}
+
+func (x *GroupPlacement) GetState() GroupState {
+	if x != nil {
+		return x.State
+	}
+	return GroupState_GROUP_STATE_SERVING
 }
 
 // NodeChange adds a node, or sets the state of one. A repeat changes nothing.
@@ -441,12 +502,13 @@ const file_internal_contract_wire_topology_proto_rawDesc = "" +
 	"\vleader_rank\x18\n" +
 	" \x01(\rR\n" +
 	"leaderRank\x12A\n" +
-	"\x0eleader_penalty\x18\x8c\x01 \x01(\x0e2\x19.quorate.v1.LeaderPenaltyR\rleaderPenalty\"\x8a\x01\n" +
+	"\x0eleader_penalty\x18\x8c\x01 \x01(\x0e2\x19.quorate.v1.LeaderPenaltyR\rleaderPenalty\"\xb8\x01\n" +
 	"\x0eGroupPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x16\n" +
 	"\x06target\x18\x02 \x03(\rR\x06target\x12'\n" +
 	"\x0fcancelled_nodes\x18\x03 \x03(\rR\x0ecancelledNodes\x12\x1b\n" +
-	"\tnon_voter\x18\x14 \x01(\rR\bnonVoter\"\x80\x01\n" +
+	"\tnon_voter\x18\x14 \x01(\rR\bnonVoter\x12,\n" +
+	"\x05state\x18\x1e \x01(\x0e2\x16.quorate.v1.GroupStateR\x05state\"\x80\x01\n" +
 	"\n" +
 	"NodeChange\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.quorate.v1.TopologyNodeR\x04node\x12!\n" +
@@ -460,7 +522,12 @@ const file_internal_contract_wire_topology_proto_rawDesc = "" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x16\n" +
 	"\x12NODE_STATE_LEAVING\x10\x02\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x03B9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	"\x12NODE_STATE_REMOVED\x10\x03*V\n" +
+	"\n" +
+	"GroupState\x12\x17\n" +
+	"\x13GROUP_STATE_SERVING\x10\x00\x12\x18\n" +
+	"\x14GROUP_STATE_FOUNDING\x10\x01\x12\x15\n" +
+	"\x11GROUP_STATE_SPARE\x10\x02B9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_topology_proto_rawDescOnce sync.Once
@@ -474,27 +541,29 @@ func file_internal_contract_wire_topology_proto_rawDescGZIP() []byte {
 	return file_internal_contract_wire_topology_proto_rawDescData
 }
 
-var file_internal_contract_wire_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_contract_wire_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_contract_wire_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_contract_wire_topology_proto_goTypes = []any{
 	(LeaderPenalty)(0),     // 0: quorate.v1.LeaderPenalty
 	(NodeState)(0),         // 1: quorate.v1.NodeState
-	(*Topology)(nil),       // 2: quorate.v1.Topology
-	(*TopologyNode)(nil),   // 3: quorate.v1.TopologyNode
-	(*GroupPlacement)(nil), // 4: quorate.v1.GroupPlacement
-	(*NodeChange)(nil),     // 5: quorate.v1.NodeChange
+	(GroupState)(0),        // 2: quorate.v1.GroupState
+	(*Topology)(nil),       // 3: quorate.v1.Topology
+	(*TopologyNode)(nil),   // 4: quorate.v1.TopologyNode
+	(*GroupPlacement)(nil), // 5: quorate.v1.GroupPlacement
+	(*NodeChange)(nil),     // 6: quorate.v1.NodeChange
 }
 var file_internal_contract_wire_topology_proto_depIdxs = []int32{
-	3, // 0: quorate.v1.Topology.nodes:type_name -> quorate.v1.TopologyNode
-	4, // 1: quorate.v1.Topology.groups:type_name -> quorate.v1.GroupPlacement
+	4, // 0: quorate.v1.Topology.nodes:type_name -> quorate.v1.TopologyNode
+	5, // 1: quorate.v1.Topology.groups:type_name -> quorate.v1.GroupPlacement
 	1, // 2: quorate.v1.TopologyNode.state:type_name -> quorate.v1.NodeState
 	0, // 3: quorate.v1.TopologyNode.leader_penalty:type_name -> quorate.v1.LeaderPenalty
-	3, // 4: quorate.v1.NodeChange.node:type_name -> quorate.v1.TopologyNode
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 4: quorate.v1.GroupPlacement.state:type_name -> quorate.v1.GroupState
+	4, // 5: quorate.v1.NodeChange.node:type_name -> quorate.v1.TopologyNode
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_topology_proto_init() }
@@ -507,7 +576,7 @@ func file_internal_contract_wire_topology_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_topology_proto_rawDesc), len(file_internal_contract_wire_topology_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -80,6 +80,7 @@ func (m *GroupPlacement) CloneVT() *GroupPlacement {
 	}
 	r := new(GroupPlacement)
 	r.NonVoter = m.NonVoter
+	r.State = m.State
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -304,6 +305,13 @@ func (m *GroupPlacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.State != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.NonVoter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NonVoter))
 		i--
@@ -521,6 +529,9 @@ func (m *GroupPlacement) SizeVT() (n int) {
 	}
 	if m.NonVoter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NonVoter))
+	}
+	if m.State != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.State))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1168,6 +1179,25 @@ func (m *GroupPlacement) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NonVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field State", wireType)
+			}
+			m.State = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.State |= GroupState(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1964,6 +1994,25 @@ func (m *GroupPlacement) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NonVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field State", wireType)
+			}
+			m.State = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.State |= GroupState(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

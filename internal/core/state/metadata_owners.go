@@ -16,6 +16,7 @@ var metadataFields = map[string]Classification{
 	"floor_unix_nanos":           inherited,
 	"dedup_retention_nanos":      inherited,
 	"peer_fence_unix_nanos":      inherited,
+	"admitted_epoch":             inherited,
 	"accepted_loss_epoch":        inherited,
 	"reconcile_since_unix_nanos": inherited,
 	"hold_upgrade_unix_nanos":    inherited,

@@ -32,6 +32,9 @@ type Cluster struct {
 	ID        string          `json:"id"`
 	Nodes     []Peer          `json:"nodes"`
 	Placement placement.Table `json:"placement"`
+	// AddedPartitionCount is set by a restore, to the partitions that its predecessors have added beyond the
+	// root table. PartitionReplicas and AuditMemberships cover them.
+	AddedPartitionCount int `json:"added_partition_count,omitempty"`
 	// PartitionReplicas lists the nodes of each partition; the first is its preferred leader.
 	PartitionReplicas [][]group.NodeID `json:"partition_replicas,omitempty"`
 	ControlReplicas   []group.NodeID   `json:"control_replicas,omitempty"`

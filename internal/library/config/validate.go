@@ -106,11 +106,14 @@ func (c *Cluster) validatePlacement() error {
 			return fmt.Errorf("placement.named_groups.%s is %d, expected below %d", name, partition, partitionCount)
 		}
 	}
+	if c.AddedPartitionCount < 0 || c.AddedPartitionCount > MaxTotalPartitionCount-partitionCount {
+		return fmt.Errorf("added_partition_count is %d, expected 0 to %d", c.AddedPartitionCount, MaxTotalPartitionCount-partitionCount)
+	}
 	if c.PartitionReplicas == nil && c.ControlReplicas == nil {
 		return nil
 	}
-	if len(c.PartitionReplicas) != partitionCount {
-		return fmt.Errorf("partition_replicas has %d entries, expected %d", len(c.PartitionReplicas), partitionCount)
+	if len(c.PartitionReplicas) != c.GetTotalPartitionCount() {
+		return fmt.Errorf("partition_replicas has %d entries, expected %d", len(c.PartitionReplicas), c.GetTotalPartitionCount())
 	}
 	for partition, replicas := range c.PartitionReplicas {
 		if err := c.validateReplicas(replicas); err != nil {

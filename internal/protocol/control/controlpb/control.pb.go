@@ -33,9 +33,11 @@ type Entry struct {
 	//	*Entry_Administration
 	Change isEntry_Change `protobuf_oneof:"change"`
 	// With topology: the encoded NodeChanges with an operation ID that it includes.
-	NodeChanges   [][]byte `protobuf:"bytes,30,rep,name=node_changes,json=nodeChanges,proto3" json:"node_changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeChanges [][]byte `protobuf:"bytes,30,rep,name=node_changes,json=nodeChanges,proto3" json:"node_changes,omitempty"`
+	// With topology, from protocol 6: the founding memberships of the partitions that it adds.
+	AddedMemberships []string `protobuf:"bytes,31,rep,name=added_memberships,json=addedMemberships,proto3" json:"added_memberships,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -121,6 +123,13 @@ func (x *Entry) GetAdministration() []byte {
 func (x *Entry) GetNodeChanges() [][]byte {
 	if x != nil {
 		return x.NodeChanges
+	}
+	return nil
+}
+
+func (x *Entry) GetAddedMemberships() []string {
+	if x != nil {
+		return x.AddedMemberships
 	}
 	return nil
 }
@@ -424,7 +433,7 @@ var File_internal_protocol_control_controlpb_control_proto protoreflect.FileDesc
 
 const file_internal_protocol_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"1internal/protocol/control/controlpb/control.proto\x12\x12quorate.control.v1\"\xfe\x01\n" +
+	"1internal/protocol/control/controlpb/control.proto\x12\x12quorate.control.v1\"\xab\x02\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\x05begin\x18\x02 \x01(\v2#.quorate.control.v1.BeginDeploymentH\x00R\x05begin\x12\x1c\n" +
@@ -432,7 +441,8 @@ const file_internal_protocol_control_controlpb_control_proto_rawDesc = "" +
 	"\btopology\x18\n" +
 	" \x01(\fH\x00R\btopology\x12(\n" +
 	"\x0eadministration\x18\x14 \x01(\fH\x00R\x0eadministration\x12!\n" +
-	"\fnode_changes\x18\x1e \x03(\fR\vnodeChangesB\b\n" +
+	"\fnode_changes\x18\x1e \x03(\fR\vnodeChanges\x12+\n" +
+	"\x11added_memberships\x18\x1f \x03(\tR\x10addedMembershipsB\b\n" +
 	"\x06change\"\x7f\n" +
 	"\x0fBeginDeployment\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12\x18\n" +

@@ -38,6 +38,11 @@ func (m *Entry) CloneVT() *Entry {
 		}
 		r.NodeChanges = tmpContainer
 	}
+	if rhs := m.AddedMemberships; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AddedMemberships = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -259,6 +264,17 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.AddedMemberships) > 0 {
+		for iNdEx := len(m.AddedMemberships) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AddedMemberships[iNdEx])
+			copy(dAtA[i:], m.AddedMemberships[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AddedMemberships[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xfa
+		}
 	}
 	if len(m.NodeChanges) > 0 {
 		for iNdEx := len(m.NodeChanges) - 1; iNdEx >= 0; iNdEx-- {
@@ -588,6 +604,12 @@ func (m *Entry) SizeVT() (n int) {
 	if len(m.NodeChanges) > 0 {
 		for _, b := range m.NodeChanges {
 			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AddedMemberships) > 0 {
+		for _, s := range m.AddedMemberships {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -953,6 +975,38 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodeChanges = append(m.NodeChanges, make([]byte, postIndex-iNdEx))
 			copy(m.NodeChanges[len(m.NodeChanges)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedMemberships", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AddedMemberships = append(m.AddedMemberships, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1822,6 +1876,42 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NodeChanges = append(m.NodeChanges, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedMemberships", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AddedMemberships = append(m.AddedMemberships, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -625,9 +625,13 @@ type NodeReport struct {
 	// From protocol 4. One for each other zone that the sender has measured, or none if all of them are near.
 	RoundTrips []*ZoneRoundTrip `protobuf:"bytes,10,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
 	// One for each neighbor that has lately replied to the sender's heartbeats.
-	PeerDelays    []*PeerDelay `protobuf:"bytes,140,rep,name=peer_delays,json=peerDelays,proto3" json:"peer_delays,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeerDelays []*PeerDelay `protobuf:"bytes,140,rep,name=peer_delays,json=peerDelays,proto3" json:"peer_delays,omitempty"`
+	// From protocol 6: the sender's public key, for the memberships of added partitions.
+	VerifierKey string `protobuf:"bytes,150,opt,name=verifier_key,json=verifierKey,proto3" json:"verifier_key,omitempty"`
+	// From protocol 6: the partitions in GROUP_STATE_FOUNDING of which the sender has stored a replica.
+	FoundedPartitions []uint32 `protobuf:"varint,151,rep,packed,name=founded_partitions,json=foundedPartitions,proto3" json:"founded_partitions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -691,6 +695,20 @@ func (x *NodeReport) GetRoundTrips() []*ZoneRoundTrip {
 func (x *NodeReport) GetPeerDelays() []*PeerDelay {
 	if x != nil {
 		return x.PeerDelays
+	}
+	return nil
+}
+
+func (x *NodeReport) GetVerifierKey() string {
+	if x != nil {
+		return x.VerifierKey
+	}
+	return ""
+}
+
+func (x *NodeReport) GetFoundedPartitions() []uint32 {
+	if x != nil {
+		return x.FoundedPartitions
 	}
 	return nil
 }
@@ -1455,7 +1473,7 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x12\n" +
 	"\x04beat\x18\x04 \x01(\x04R\x04beat\x12\x1b\n" +
-	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\"\x9a\x02\n" +
+	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\"\xee\x02\n" +
 	"\n" +
 	"NodeReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.quorate.node.v1.GroupReportR\x06groups\x12/\n" +
@@ -1465,7 +1483,9 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	" \x03(\v2\x1e.quorate.node.v1.ZoneRoundTripR\n" +
 	"roundTrips\x12<\n" +
 	"\vpeer_delays\x18\x8c\x01 \x03(\v2\x1a.quorate.node.v1.PeerDelayR\n" +
-	"peerDelays\"7\n" +
+	"peerDelays\x12\"\n" +
+	"\fverifier_key\x18\x96\x01 \x01(\tR\vverifierKey\x12.\n" +
+	"\x12founded_partitions\x18\x97\x01 \x03(\rR\x11foundedPartitions\"7\n" +
 	"\tPeerDelay\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
 	"\x06micros\x18\x02 \x01(\rR\x06micros\";\n" +

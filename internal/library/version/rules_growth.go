@@ -1,0 +1,4 @@
+package version
+
+// SparePartitions lets the control group add partitions to a running cluster.
+const SparePartitions Rule = Sixth
