@@ -223,6 +223,10 @@ type PartitionStatus struct {
 	Indexes  []Index  `json:"indexes,omitempty"`
 	// BlockedJobRunCount counts the unpaused runs of jobs that the active version of their module cannot continue.
 	BlockedJobRunCount uint32 `json:"blocked_job_run_count,omitempty"`
+	// OverdueVisitCount counts the failing visits of jobs for which their runs no longer wait.
+	OverdueVisitCount uint64 `json:"overdue_visit_count,omitempty"`
+	// PausedJobCount is set only on the partition that stores the jobs.
+	PausedJobCount uint64 `json:"paused_job_count,omitempty"`
 	// FrontierLagSeconds is how long the leader's oldest entry that a restore could lose has been committed.
 	FrontierLagSeconds float64 `json:"frontier_lag_seconds,omitempty"`
 }

@@ -21,9 +21,11 @@ type JobKey struct {
 type JobState string
 
 // The states of a job. No visit commits while it is scheduled, paused, cancelled or finished; the last two are final.
+// A job is retrying while it has overdue visits and no unfinished run.
 const (
 	JobScheduled  JobState = "scheduled"
 	JobRunning    JobState = "running"
+	JobRetrying   JobState = "retrying"
 	JobPausing    JobState = "pausing"
 	JobPaused     JobState = "paused"
 	JobCancelling JobState = "cancelling"
@@ -44,6 +46,8 @@ type Job struct {
 	// NextDueAt is zero if no further run follows.
 	NextDueAt time.Time `json:"next_due_at,omitzero"`
 	RunCount  uint64    `json:"run_count"`
+	// OverdueVisitCount counts the failing visits, of all runs, for which those no longer wait. Each is retried until it commits or is discarded.
+	OverdueVisitCount int64 `json:"overdue_visit_count,omitempty"`
 	// Run is the current or the last run, and is nil before the first.
 	Run *JobRun `json:"run,omitempty"`
 }
@@ -56,7 +60,7 @@ type JobRun struct {
 	// EndedAt is zero while any partition is unfinished.
 	EndedAt     time.Time `json:"ended_at,omitzero"`
 	IsCancelled bool      `json:"is_cancelled"`
-	// VisitedCount counts the visits that have committed without an error, FailedCount those that have ended with one, and
+	// VisitedCount counts the visits that have committed without an error, FailedCount those that have ended with one or are overdue, and
 	// RetryingCount those whose last try ended in a panic, an error or an exhausted limit.
 	VisitedCount         int64 `json:"visited_count"`
 	FailedCount          int64 `json:"failed_count"`
@@ -81,12 +85,14 @@ type JobFailure struct {
 	Code       string `json:"code"`
 	Message    string `json:"message"`
 	IsRetrying bool   `json:"is_retrying"`
+	// RunID differs from that of Job.Run for an overdue visit of an earlier run.
+	RunID string `json:"run_id"`
 }
 
 // JobFailureList is a result of ListJobFailures.
 type JobFailureList struct {
 	Job Job `json:"job"`
-	// Failures has at most 1,000 rows of Job.Run, whose counts include any others.
+	// Failures has at most 1,000 overdue visits, and then at most 1,000 rows of Job.Run. The counts include any others.
 	Failures []JobFailure `json:"failures"`
 }
 
@@ -106,7 +112,7 @@ func (c *Client) GetJob(ctx context.Context, key JobKey) (job Job, err error) {
 	return job, err
 }
 
-// ListJobFailures returns the failed rows of the job's current or last run. It needs the role admin, as the methods below do.
+// ListJobFailures returns the job's overdue visits, and the failed rows of its current or last run. It needs the role admin, as the methods below do.
 func (c *Client) ListJobFailures(ctx context.Context, key JobKey) (list JobFailureList, err error) {
 	err = c.callHTTP(ctx, httpCall{method: http.MethodGet, path: key.formatPath("/failures")}, &list)
 	return list, err

@@ -149,6 +149,20 @@ groups:
         annotations:
           summary: "The active version of a module cannot continue a job's run."
           runbook: docs/operating/runbook.md#blocked-jobs
+      - alert: QuorateJobVisitsOverdue
+        expr: max by (job) (quorate_job_visits_overdue) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The runs of a job have gone on without rows that keep failing."
+          runbook: docs/operating/runbook.md#overdue-visits
+      - alert: QuorateJobIsPaused
+        expr: max by (job) (quorate_job_schedules_paused) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A job has been paused for an hour, and visits no row."
+          runbook: docs/operating/runbook.md#blocked-jobs
       - alert: QuorateSendQueueFilling
         # Half of one module's limit.
         expr: max by (job, group) (quorate_sends_queued_bytes) >= 512 * 1024 * 1024

@@ -145,6 +145,19 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="QuorateJobIsBlocked"}', value: 1}]
 
+  - name: an overdue visit alerts, and a paused job after an hour
+    interval: 1m
+    input_series:
+      - {series: 'quorate_job_visits_overdue{job="quorate", instance="n2", group="1"}', values: 1x10 0x60}
+      - {series: 'quorate_job_schedules_paused{job="quorate", instance="n1", group="0"}', values: 1x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="QuorateJobVisitsOverdue"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 62m
+        exp_samples: [{labels: '{alertname="QuorateJobIsPaused"}', value: 1}]
+
   - name: a send queue alerts before it is full
     interval: 1m
     input_series:

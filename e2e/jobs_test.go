@@ -103,8 +103,8 @@ func TestOperatorListsPausesResumesAndCancelsJobs(t *testing.T) {
 	key := c.startJob("rank", "first", `"step": 1`)
 	c.waitForJob(key, func(job client.Job) bool { return job.Run.VisitedCount+job.Run.FailedCount+job.Run.RetryingCount == 8 })
 	require.Equal(t, []client.JobFailure{
-		{Entity: "billing_account:r01/B", Key: "late0", Code: "handler_error", Message: "the charge is not valid yet", IsRetrying: true},
-		{Entity: "billing_account:r01/B", Key: "zero0", Code: "no_amount", Message: "amount_cents is 0"},
+		{Entity: "billing_account:r01/B", Key: "late0", Code: "handler_error", Message: "the charge is not valid yet", IsRetrying: true, RunID: "first"},
+		{Entity: "billing_account:r01/B", Key: "zero0", Code: "no_amount", Message: "amount_cents is 0", RunID: "first"},
 	}, parseJSONLines[client.JobFailure](t, c.runCommand(0, "jobs", "failures", "billing", "rank", "first", "--json").stdout))
 	require.Contains(t, c.runCommand(0, "jobs", "failures", "billing", "rank", "first").stdout, `"no_amount"`)
 	require.Equal(t, "Job first is paused.\n", c.runCommand(0, "jobs", "pause", "billing", "rank", "first", "--wait", "10m").stdout)
@@ -129,4 +129,29 @@ func TestOperatorListsPausesResumesAndCancelsJobs(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestFailingRowIsShownAndPaidOnceWhileItsScheduleContinues(t *testing.T) {
+	t.Parallel()
+	c := startJobCluster(t, 1, localcluster.Options{NodeCount: 1})
+	const lateCharge = `"account_id": "r01/B", "payee_id": "r00/P", "key_prefix": "late", "count": 1, "amount_cents": 5`
+	c.putCharges(lateCharge + `, "invalid_millis": 86400000`)
+	key := c.startJob("pay", "often", `"start_unix_seconds": 1767225600, "interval_seconds": 1`)
+	c.waitForJob(key, func(job client.Job) bool { return job.OverdueVisitCount >= 2 })
+	c.waitForSinglePayments(2)
+	c.runCommand(0, "jobs", "pause", "billing", "pay", "often")
+	status := c.runCommand(0, "status").stdout
+	require.Contains(t, status, "Overdue visits of jobs: ")
+	require.Contains(t, status, "Paused jobs: 1.")
+	failures := parseJSONLines[client.JobFailure](t, c.runCommand(0, "jobs", "failures", "billing", "pay", "often", "--json").stdout)
+	require.Equal(t, client.JobFailure{
+		Entity: "billing_account:r01/B", Key: "late0", Code: "handler_error", Message: "the charge is not valid yet", IsRetrying: true, RunID: "often@2026-01-01T00:00:00Z",
+	}, failures[0])
+
+	c.putCharges(lateCharge)
+	c.runCommand(0, "jobs", "resume", "billing", "pay", "often")
+	c.waitForJob(key, func(job client.Job) bool { return job.OverdueVisitCount == 0 })
+	c.requireSingleVisits(failures[0].RunID, 1)
+	require.Contains(t, queryJSON(t, c.Cluster, "billing", "list_visits", `{"account_id": "r01/B"}`), failures[0].RunID+" late0 ")
+	c.waitForSinglePayments(3)
 }

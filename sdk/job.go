@@ -169,13 +169,14 @@ type JobResult[Request any] struct {
 	RunID          string  `quorate:"2,run_id"`
 	Request        Request `quorate:"3,request"`
 	DueUnixSeconds int64   `quorate:"4,due_unix_seconds"`
-	// VisitedCount counts the visits that have committed without an error, and FailedCount those that have ended with one.
+	// VisitedCount counts the visits that have committed without an error, and FailedCount those that have ended with one or are
+	// overdue. A visit is overdue once it has failed for an hour, or until the next run was due. It is still retried, and may commit later.
 	VisitedCount int64 `quorate:"5,visited_count"`
 	FailedCount  int64 `quorate:"6,failed_count"`
 	IsCancelled  bool  `quorate:"7,is_cancelled"`
 }
 
-// OnCompletion declares the command that is sent once for each run, after its last visit. List it in [Module.Handlers].
+// OnCompletion declares the command that is sent once for each run, after its last visit that is not overdue. List it in [Module.Handlers].
 // Clients cannot call it. Its entities are declared as for [Command], with templates such as "{job_id}" or "{request.region}".
 func (j *Job[Request]) OnCompletion(
 	name string, function func(*Context, JobResult[Request]) error, home EntityDeclaration, others ...EntityDeclaration,

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"time"
 
@@ -17,7 +16,7 @@ const jobPollInterval = 100 * time.Millisecond
 
 type jobsCommand struct {
 	List     jobsListCommand     `cmd:"" help:"List the started jobs, with the progress of their current or last run."`
-	Failures jobsFailuresCommand `cmd:"" help:"List the rows whose visit has failed in a job's current or last run."`
+	Failures jobsFailuresCommand `cmd:"" help:"List a job's overdue visits, and the rows whose visit has failed in its current or last run."`
 	Pause    jobsPauseCommand    `cmd:"" help:"Suspend a job's run and schedule, and wait until no visit is in flight."`
 	Resume   jobsResumeCommand   `cmd:"" help:"Continue a paused job."`
 	Cancel   jobsCancelCommand   `cmd:"" help:"End a job's run and schedule for good, and wait until no visit is in flight. Committed visits stay."`
@@ -33,7 +32,7 @@ func (c *jobsListCommand) Run(ctx context.Context) error {
 	return c.useClient(func(clusterClient *client.Client) (err error) {
 		var jobs table
 		if !c.JSON {
-			jobs = newTable("MODULE", "NAME", "ID", "TENANT", "STATE", "RUNS", "VISITED", "FAILED", "RETRYING", "NEXT RUN", "DETAIL")
+			jobs = newTable("MODULE", "NAME", "ID", "TENANT", "STATE", "RUNS", "VISITED", "FAILED", "RETRYING", "OVERDUE", "NEXT RUN", "DETAIL")
 			defer func() { err = errors.Join(err, jobs.Flush()) }()
 		}
 		for cursor := ""; ; {
@@ -62,7 +61,7 @@ func addJobRow(jobs table, job client.Job) {
 	if !job.NextDueAt.IsZero() {
 		nextRun = job.NextDueAt.Format(time.RFC3339)
 	}
-	jobs.addRow(job.Module, job.Name, job.ID, tenant, job.State, job.RunCount, run.VisitedCount, run.FailedCount, run.RetryingCount, nextRun, describeJob(job))
+	jobs.addRow(job.Module, job.Name, job.ID, tenant, job.State, job.RunCount, run.VisitedCount, run.FailedCount, run.RetryingCount, job.OverdueVisitCount, nextRun, describeJob(job))
 }
 
 func describeJob(job client.Job) string {
@@ -78,9 +77,21 @@ func describeJob(job client.Job) string {
 	}
 }
 
-func printBlockedJobs(partitions []client.PartitionStatus) {
-	if slices.ContainsFunc(partitions, func(partition client.PartitionStatus) bool { return partition.BlockedJobRunCount > 0 }) {
+func printJobWarnings(partitions []client.PartitionStatus) {
+	var blockedCount, overdueCount, pausedCount uint64
+	for _, partition := range partitions {
+		blockedCount += uint64(partition.BlockedJobRunCount)
+		overdueCount += partition.OverdueVisitCount
+		pausedCount += partition.PausedJobCount
+	}
+	if blockedCount > 0 {
 		fmt.Println("A job waits for a version of its module that can run it; see 'quorate jobs list --unfinished'.")
+	}
+	if overdueCount > 0 {
+		fmt.Printf("Overdue visits of jobs: %d. Their runs have gone on without them; see 'quorate jobs list --unfinished' and 'jobs failures'.\n", overdueCount)
+	}
+	if pausedCount > 0 {
+		fmt.Printf("Paused jobs: %d. They visit no row until 'quorate jobs resume'; see 'quorate jobs list --unfinished'.\n", pausedCount)
 	}
 }
 
@@ -110,15 +121,18 @@ func (c *jobsFailuresCommand) Run(ctx context.Context) error {
 		if run := list.Job.Run; run != nil && run.FailedCount+run.RetryingCount > int64(len(list.Failures)) {
 			fmt.Fprintf(os.Stderr, "The list has %d of the %d failed rows of run %s.\n", len(list.Failures), run.FailedCount+run.RetryingCount, run.RunID)
 		}
+		if overdueCount := list.Job.OverdueVisitCount; overdueCount > 0 {
+			fmt.Fprintf(os.Stderr, "Overdue visits: %d. Each is retried until it commits, or until 'quorate sends discard %s %s' gives it up.\n", overdueCount, c.Module, c.Name)
+		}
 		if c.JSON {
 			for _, failure := range list.Failures {
 				err = cmp.Or(err, printJSON(failure))
 			}
 			return err
 		}
-		failures := newTable("ENTITY", "KEY", "RETRYING", "CODE", "MESSAGE")
+		failures := newTable("RUN", "ENTITY", "KEY", "RETRYING", "CODE", "MESSAGE")
 		for _, failure := range list.Failures {
-			failures.addRow(failure.Entity, strconv.Quote(failure.Key+string(failure.KeyBase64)), failure.IsRetrying, strconv.Quote(failure.Code), strconv.Quote(failure.Message))
+			failures.addRow(failure.RunID, failure.Entity, strconv.Quote(failure.Key+string(failure.KeyBase64)), failure.IsRetrying, strconv.Quote(failure.Code), strconv.Quote(failure.Message))
 		}
 		return failures.Flush()
 	})
@@ -172,8 +186,7 @@ func (a *jobArguments) operateJob(
 				fmt.Printf("Job %s is %s.\n", job.ID, job.State)
 				return nil
 			case time.Now().After(deadline):
-				return fmt.Errorf("the action is recorded, but the job is still %s, and visits may commit on partitions %v; see 'quorate status'",
-					job.State, job.Run.UnfinishedPartitions)
+				return fmt.Errorf("the action is recorded, but the job is still %s, and visits may commit on a partition that has not confirmed it; see 'quorate status'", job.State)
 			}
 		}
 	})

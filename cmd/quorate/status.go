@@ -74,7 +74,7 @@ func printStatus(status *client.Status, isLocal bool) error {
 	}
 	err := partitions.Flush()
 	printExpirySummary(status.Partitions)
-	printBlockedJobs(status.Partitions)
+	printJobWarnings(status.Partitions)
 	for _, line := range describeIndexes(status.Partitions) {
 		fmt.Println(line)
 	}

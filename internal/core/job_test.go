@@ -26,7 +26,11 @@ type jobCluster struct {
 }
 
 func newJobCluster(t *testing.T, partitions ...group.ID) *jobCluster {
-	c := &jobCluster{testCluster: newTestCluster(t, partitions...), controlIndex: 1}
+	return newJobClusterAtVersion(t, version.Supported.Newest, partitions...)
+}
+
+func newJobClusterAtVersion(t *testing.T, protocolVersion uint32, partitions ...group.ID) *jobCluster {
+	c := &jobCluster{testCluster: newTestClusterAtVersion(t, protocolVersion, partitions...), controlIndex: 1}
 	c.checksInvariants, c.mayVisitRows = true, true
 	c.deployJobs("1")
 	return c
@@ -86,7 +90,7 @@ func (c *jobCluster) requireNoRuns() {
 	c.requireNoSends()
 	for _, partition := range c.partitions {
 		for key := range readPairs(partition.store, state.JobPrefix, state.JobPrefix+1) {
-			require.Contains(c.t, "ojf", key[1:2])
+			require.Contains(c.t, "ojfd", key[1:2])
 		}
 	}
 }
@@ -409,9 +413,7 @@ func TestCompletionRunsUnderTheStartingVersionIfTheActiveOneLacksItsHandler(t *t
 		hasJob          bool
 		expectedRow     string
 	}{{version.Fifth, false, "1"}, {version.Fifth, true, "1"}, {version.Fourth, false, "1"}, {version.Fourth, true, "-"}} {
-		c := &jobCluster{testCluster: newTestClusterAtVersion(t, testCase.protocolVersion, 0), controlIndex: 1}
-		c.checksInvariants, c.mayVisitRows = true, true
-		c.deployJobs("1")
+		c := newJobClusterAtVersion(t, testCase.protocolVersion, 0)
 		c.putRows("a/1", 2, "")
 		c.run("start:table:j:"+countVisit+":1", "a/1")
 		c.runFor(100 * time.Millisecond)

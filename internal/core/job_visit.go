@@ -63,7 +63,7 @@ func (d *sendDeliverer) runVisit(run *jobs.Run, send *corepb.Send) {
 		d.sends.AwaitUnlock(send, send.Command.Home, minWaitingVisitDelayNanos)
 		return
 	}
-	if send.Command.Payload = run.BuildRequest(send.JobVisit.RowKey); send.Command.Payload == nil {
+	if send.Command.Payload = run.BuildRequest(send.JobVisit); send.Command.Payload == nil {
 		d.sends.EndWait(send.Command.Id)
 		run.EndVisit(send, nil)
 		return

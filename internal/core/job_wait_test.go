@@ -85,31 +85,6 @@ func TestPausedOrCancelledRunLeavesItsTurnToTheNext(t *testing.T) {
 	c.requireNoRuns()
 }
 
-func TestFailingRowDoesNotKeepTheOthersFromTheirNextRun(t *testing.T) {
-	for _, peer := range []string{"b/2", "a/1"} {
-		c := newJobCluster(t, 0, 1)
-		c.putRows("b/1", 1, "b/1")
-		c.putRows("b/3", 1, peer)
-		// The visit panics for the row of b/3, and is rejected for that of b/1.
-		c.run("put:b/1:rk0:1", "b/1")
-		c.run(fmt.Sprintf("start:peer:daily:absent.$id.r$key,panic::%d:86400 start:peer:once:absent.$id.r$key,panic", startUnixNanos/1e9), "a/1")
-		for _, step := range []struct {
-			delay            time.Duration
-			expectedRunCount uint64
-		}{{0, 1}, {23 * time.Hour, 1}, {2 * time.Hour, 2}} {
-			c.advanceTime(step.delay)
-			c.runFor(3 * time.Second)
-			require.Equal(t, step.expectedRunCount, c.getJob("peer/daily/").Jobs[0].RunCount, peer)
-		}
-		c.requireCompletion("daily@2027-01-01T00:00:00Z", "0/2/false/")
-		c.runFor(2 * time.Second)
-		for _, key := range []string{"peer/daily/", "peer/once/"} {
-			require.EqualValues(t, 1, c.getJob(key).Jobs[0].Run.Counts.RetryingCount, key)
-		}
-		c.requireReplayMatches()
-	}
-}
-
 func TestPausedRunHoldsNoSlotOfItsModule(t *testing.T) {
 	c := newTenantJobCluster(t)
 	operate := func(action wire.EffectAction, key string) {

@@ -151,6 +151,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.ledger.GetChangeLog().RecordVersion(entry.Version)
 	m.losses.RecordHoldUpgrade(entry)
 	addsIndexes := version.SecondaryIndexes.BeginsBetween(m.metadata.Version, entry.Version)
+	countsPausedJobs := version.PausedJobsAreCounted.BeginsBetween(m.metadata.Version, entry.Version)
 	// The version never falls, even under a leader that has not heard of an upgrade.
 	m.metadata.Version = max(m.metadata.Version, entry.Version)
 	if err := version.CheckSupported(m.metadata.Version); err != nil {
@@ -174,6 +175,9 @@ func (m *Machine) applyItems(data []byte) {
 	m.dedup.AdvanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
 	if addsIndexes {
 		m.indexes.RecordUpgrade()
+	}
+	if countsPausedJobs {
+		m.jobs.Owner.RecordUpgrade()
 	}
 	m.floors.AdvanceFloors(entry.ElapsedNanos)
 	m.entry.SeedNumber = state.GetFirstSeedNumber(len(entry.Items) + 1) // No item or due send has this range.
@@ -298,6 +302,8 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		Expiries:            state.ListExpiries(m.metadata),
 		Indexes:             m.indexes.ListStatuses(),
 		BlockedJobRunCount:  m.jobs.Runs.CountBlockedRuns(),
+		OverdueVisitCount:   m.jobs.Runs.CountOverdueVisits(),
+		PausedJobCount:      m.jobs.Owner.CountPausedJobs(),
 		ActiveCodeHashes:    m.modules.ListActiveCodeHashes(),
 	}
 	m.holds.DescribeLocks(status)

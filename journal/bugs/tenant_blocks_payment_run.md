@@ -10,4 +10,6 @@
 The hour keeps a brief fault from skipping rows of a job with a short interval. Overlapping runs were rejected, since the row would collect one retry for each interval. A job without a next run still waits.
 The script waits only 30 s, so it passes through the example's own bound on an account.
 
-**Test.** `TestFailingRowDoesNotKeepTheOthersFromTheirNextRun` in `internal/core`, and `TestFailingVisitEndsOnceTheNextRunIsDue` for `sdktest`.
+Protocol 6 [keeps that visit](chained_schedule_stops_on_failing_row.md).
+
+**Test.** `TestProtocol5DropsAVisitThatDelaysTheNextRun` in `internal/core`.

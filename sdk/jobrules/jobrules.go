@@ -2,8 +2,10 @@
 package jobrules
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"time"
 
@@ -72,11 +74,11 @@ func GetNextDueTime(dueUnixNanos, beginUnixNanos, intervalNanos int64) int64 {
 	return dueUnixNanos + (max(beginUnixNanos-dueUnixNanos, 0)/intervalNanos+1)*intervalNanos
 }
 
-// minRetryNanos is the time for which a failing visit is retried, however short the interval of its job.
-const minRetryNanos = 3600 * 1_000_000_000
+// MaxVisitWaitNanos is the longest time for which a run waits for a failing visit.
+const MaxVisitWaitNanos = int64(time.Hour)
 
-// IsVisitOverdue reports whether a visit that has failed again at nowUnixNanos counts as failed for good. One row
-// must not keep all others from their next run, which also visits that row again. nextDueUnixNanos is 0 if no run follows.
-func IsVisitOverdue(firstFailureUnixNanos, nextDueUnixNanos, nowUnixNanos int64) bool {
-	return nextDueUnixNanos != 0 && nowUnixNanos >= max(nextDueUnixNanos, firstFailureUnixNanos+minRetryNanos)
+// GetVisitDeadline returns the time from which another failure makes a visit overdue, so that its run no longer waits for it.
+// nextDueUnixNanos is that of the job's next run, or 0 if none follows.
+func GetVisitDeadline(firstFailureUnixNanos, nextDueUnixNanos int64) int64 {
+	return min(firstFailureUnixNanos+MaxVisitWaitNanos, cmp.Or(nextDueUnixNanos, math.MaxInt64))
 }

@@ -24,7 +24,7 @@ type JobRun struct {
 	VisitedCount int
 	// Failures has the rejected visits, and those that wait for a retry.
 	Failures []JobFailure
-	// IsFinished is false while a visit waits for a retry. It is also true once the run is cancelled.
+	// IsFinished is false while the run waits for the retry of a visit. It is also true once the run is cancelled.
 	IsFinished bool
 }
 
@@ -42,20 +42,23 @@ type jobControl struct {
 
 // startedJob has a zero nextDueTime once no further run follows.
 type startedJob struct {
-	// firstVisitTime is when the current run has first tried its rows.
-	firstVisitTime time.Time
 	jobControl
-	tenant               string
-	caller               *sdk.Caller
-	declared             guest.Job
-	indexID              uint64
-	nextDueTime, dueTime time.Time
-	isCancelled          bool
-	// run is nil between runs.
-	run *JobRun
-	// isSelected has the rows that run has reached, and retries those of them whose visit must be repeated.
-	isSelected map[rowAddress]bool
-	retries    []rowAddress
+	tenant      string
+	caller      *sdk.Caller
+	declared    guest.Job
+	indexID     uint64
+	nextDueTime time.Time
+	isCancelled bool
+	// runs has the finished runs with overdue visits, and then the unfinished one, if any.
+	runs []*startedRun
+}
+
+type startedRun struct {
+	JobRun
+	// firstVisitTime is zero until the run has tried its rows.
+	dueTime, firstVisitTime time.Time
+	// retries has the rows whose visit must be repeated.
+	retries []rowAddress
 }
 
 // decodeJobControl returns nil unless target is that of a job.
@@ -138,35 +141,50 @@ func (h *Harness) reportIDConflict(send Send, control *jobControl) {
 // RunJobs begins the run of each job that is due at the harness's time, and visits its rows, without a limit on their rate. It
 // returns those runs. The completion of one that has finished is then a pending send, for [Harness.DeliverSends].
 //
-// Each call retries the visits that have ended in a panic or in an error that is not from sdk.Reject, until the job's
-// next run is due and an hour has passed. A job that the deployed version cannot run waits. As on a cluster, a test must not depend on the order of the visits.
+// Each call retries the visits that have ended in a panic or in an error that is not from sdk.Reject. Their run waits for them for an hour,
+// or until the job's next run is due. It then finishes, and later calls return it again for as long as they retry those overdue visits.
+// A job that the deployed version cannot run waits. As on a cluster, a test must not depend on the order of the visits.
 func (h *Harness) RunJobs() (runs []JobRun) {
 	h.t.Helper()
 	for _, job := range slices.Clone(h.jobs) {
-		if job.run == nil && !job.nextDueTime.IsZero() && !job.nextDueTime.After(h.now) {
+		isRunning := slices.ContainsFunc(job.runs, func(run *startedRun) bool { return !run.IsFinished })
+		if !isRunning && !job.nextDueTime.IsZero() && !job.nextDueTime.After(h.now) {
 			job.beginRun(h.now)
 		}
-		if job.run == nil || !h.canRunJob(job) {
+		if len(job.runs) == 0 || !h.canRunJob(job) {
 			continue
 		}
-		h.visitRows(job)
-		job.run.IsFinished = job.isCancelled || len(job.retries) == 0
-		run := *job.run
-		if run.Failures = slices.Clone(run.Failures); run.IsFinished {
-			h.queueCompletion(job)
-			job.run = nil
+		for _, run := range job.runs {
+			isOverdue := job.isPastDeadline(run, h.now)
+			if h.visitRows(job, run); !run.IsFinished && (isOverdue || len(run.retries) == 0) {
+				run.IsFinished = true
+				h.queueCompletion(job, run)
+			}
+			described := run.JobRun
+			described.Failures = slices.Clone(run.Failures)
+			runs = append(runs, described)
 		}
-		runs = append(runs, run)
+		job.runs = slices.DeleteFunc(job.runs, func(run *startedRun) bool { return len(run.retries) == 0 })
 	}
 	return runs
 }
 
 func (j *startedJob) beginRun(now time.Time) {
-	j.dueTime, j.nextDueTime, j.isSelected = j.nextDueTime, time.Time{}, map[rowAddress]bool{}
-	j.run = &JobRun{Name: j.name, JobID: j.JobID, RunID: jobrules.FormatRunID(j.JobID, j.dueTime.UnixNano(), j.IntervalNanos)}
-	if unixNanos := jobrules.GetNextDueTime(j.dueTime.UnixNano(), now.UnixNano(), j.IntervalNanos); unixNanos != 0 {
+	run := &startedRun{dueTime: j.nextDueTime}
+	run.JobRun = JobRun{Name: j.name, JobID: j.JobID, RunID: jobrules.FormatRunID(j.JobID, run.dueTime.UnixNano(), j.IntervalNanos)}
+	j.runs, j.nextDueTime = append(j.runs, run), time.Time{}
+	if unixNanos := jobrules.GetNextDueTime(run.dueTime.UnixNano(), now.UnixNano(), j.IntervalNanos); unixNanos != 0 {
 		j.nextDueTime = time.Unix(0, unixNanos)
 	}
+}
+
+// isPastDeadline reports whether a visit of run that fails again at now is overdue.
+func (j *startedJob) isPastDeadline(run *startedRun, now time.Time) bool {
+	var nextDueUnixNanos int64
+	if !j.nextDueTime.IsZero() {
+		nextDueUnixNanos = j.nextDueTime.UnixNano()
+	}
+	return len(run.retries) > 0 && now.UnixNano() >= jobrules.GetVisitDeadline(run.firstVisitTime.UnixNano(), nextDueUnixNanos)
 }
 
 // getIndexID returns 0 for a job over a table.
@@ -190,23 +208,20 @@ func (h *Harness) canRunJob(job *startedJob) bool {
 }
 
 // visitRows reaches the rows that exist before the first visit, and no others: a cluster promises no more.
-func (h *Harness) visitRows(job *startedJob) {
+func (h *Harness) visitRows(job *startedJob, run *startedRun) {
 	h.t.Helper()
-	addresses := job.retries
-	job.retries = nil
-	isOverdue := len(addresses) > 0 && !job.nextDueTime.IsZero() &&
-		jobrules.IsVisitOverdue(job.firstVisitTime.UnixNano(), job.nextDueTime.UnixNano(), h.now.UnixNano())
-	job.run.Failures = slices.DeleteFunc(job.run.Failures, func(failure JobFailure) bool { return isRetried(failure.Err) })
-	if len(job.isSelected) == 0 {
-		job.firstVisitTime = h.now
+	addresses := run.retries
+	run.retries = nil
+	run.Failures = slices.DeleteFunc(run.Failures, func(failure JobFailure) bool { return isRetried(failure.Err) })
+	if run.firstVisitTime.IsZero() {
+		run.firstVisitTime = h.now
 		addresses = slices.SortedFunc(maps.Keys(h.rows), func(a, b rowAddress) int { return cmp.Compare(a.String(), b.String()) })
 	}
 	for _, address := range addresses {
-		request := h.buildVisitRequest(job, address)
+		request := h.buildVisitRequest(job, run, address)
 		if request == nil || job.isCancelled {
 			continue
 		}
-		job.isSelected[address] = true
 		handler := h.getHandler(job.name)
 		declared := expandSentRequest(handler, string(request))
 		err := declared.validate()
@@ -214,12 +229,12 @@ func (h *Harness) visitRows(job *startedJob) {
 			_, err = h.invoke(handler, job.caller, declared, request)
 		}
 		if err == nil {
-			job.run.VisitedCount++
+			run.VisitedCount++
 			continue
 		}
 		_, entityID, _ := strings.Cut(address.entity, ":")
-		if job.run.Failures = append(job.run.Failures, JobFailure{entityID, address.key, err}); isRetried(err) && !isOverdue {
-			job.retries = append(job.retries, address)
+		if run.Failures = append(run.Failures, JobFailure{entityID, address.key, err}); isRetried(err) {
+			run.retries = append(run.retries, address)
 		}
 	}
 }
@@ -234,14 +249,14 @@ func (j *startedJob) containsKey(key string) bool {
 }
 
 // buildVisitRequest returns nil unless job selects the row at address, as it is now.
-func (h *Harness) buildVisitRequest(job *startedJob, address rowAddress) []byte {
+func (h *Harness) buildVisitRequest(job *startedJob, run *startedRun, address rowAddress) []byte {
 	row, found := h.rows[address]
 	entityID, hasType := strings.CutPrefix(address.entity, job.declared.EntityType+":")
 	if !found || !hasType || address.table != job.declared.Table || job.EntityID != "" && entityID != job.EntityID || !h.isInJobRange(job, address) {
 		return nil
 	}
 	handler := h.getHandler(job.name)
-	request := job.newRunRequest(handler)
+	request := job.newRunRequest(handler, run)
 	fields := request.Elem()
 	fields.FieldByName("EntityID").SetString(entityID)
 	if utf8.ValidString(address.key) {
@@ -270,24 +285,24 @@ func (h *Harness) isInJobRange(job *startedJob, address rowAddress) bool {
 }
 
 // newRunRequest returns a pointer to the request of handler, with the fields that sdk.JobVisit and sdk.JobResult share.
-func (j *startedJob) newRunRequest(handler *guest.Handler) reflect.Value {
+func (j *startedJob) newRunRequest(handler *guest.Handler, run *startedRun) reflect.Value {
 	request := reflect.New(handler.Request.Type)
 	fields, own := request.Elem(), handler.Request.GetField("request")
 	fields.FieldByName("JobID").SetString(j.JobID)
-	fields.FieldByName("RunID").SetString(j.run.RunID)
-	fields.FieldByName("DueUnixSeconds").SetInt(j.dueTime.Unix())
+	fields.FieldByName("RunID").SetString(run.RunID)
+	fields.FieldByName("DueUnixSeconds").SetInt(run.dueTime.Unix())
 	own.Struct.Decode([]byte(j.encodedRequest), unsafe.Add(request.UnsafePointer(), own.Offset))
 	return request
 }
 
-func (h *Harness) queueCompletion(job *startedJob) {
+func (h *Harness) queueCompletion(job *startedJob, run *startedRun) {
 	handler := h.getHandler(h.program.FindJob(job.name).CompletionHandler)
 	if handler == nil {
 		return
 	}
-	request := job.newRunRequest(handler)
-	request.Elem().FieldByName("VisitedCount").SetInt(int64(job.run.VisitedCount))
-	request.Elem().FieldByName("FailedCount").SetInt(int64(len(job.run.Failures)))
+	request := job.newRunRequest(handler, run)
+	request.Elem().FieldByName("VisitedCount").SetInt(int64(run.VisitedCount))
+	request.Elem().FieldByName("FailedCount").SetInt(int64(len(run.Failures)))
 	request.Elem().FieldByName("IsCancelled").SetBool(job.isCancelled)
 	h.queueSends(newNotice(h.program, job.caller, handler, request, h.now))
 }

@@ -10,7 +10,7 @@ export interface JobKey {
 }
 
 /** No visit commits while a job is "scheduled", "paused", "cancelled" or "finished". */
-export type JobState = "scheduled" | "running" | "pausing" | "paused" | "cancelling" | "cancelled" | "finished";
+export type JobState = "scheduled" | "running" | "retrying" | "pausing" | "paused" | "cancelling" | "cancelled" | "finished";
 
 export interface Job extends JobKey {
   state: JobState;
@@ -20,6 +20,8 @@ export interface Job extends JobKey {
   interval_seconds?: number;
   next_due_at?: string;
   run_count: number;
+  /** The failing visits, of all runs, for which those no longer wait. */
+  overdue_visit_count?: number;
   /** The current or the last run. */
   run?: JobRun;
 }
@@ -49,6 +51,7 @@ export interface JobFailure {
   code: string;
   message: string;
   is_retrying: boolean;
+  run_id: string;
 }
 
 export interface JobFailureList {

@@ -23,8 +23,10 @@ func (c *checker) checkJobRuns() {
 		isPending := map[string]bool{}
 		for _, send := range sends {
 			if visit := send.GetJobVisit(); visit.GetSerial() == progress.Directive.GetSerial() {
-				c.require(!isPending[string(visit.GetRowKey())], "run %d has two pending visits of one row", visit.GetSerial())
-				if isPending[string(visit.GetRowKey())], pendingCount = true, pendingCount+1; send.GetFailure() != nil {
+				identity := visit.GetRunId() + " " + string(visit.GetRowKey())
+				c.require((visit.GetRunId() == "") == (progress.Directive.GetSerial()>>63 == 0), "run %d has a visit of the other kind of run", visit.GetSerial())
+				c.require(!isPending[identity], "run %d has two pending visits of one row", visit.GetSerial())
+				if isPending[identity], pendingCount = true, pendingCount+1; send.GetFailure() != nil {
 					retryingCount++
 				}
 			}

@@ -6,6 +6,11 @@
 // A row is selected in the entry that moves the cursor past it, and its visit is then a send, which commits exactly once. Both are in
 // the log of the partition that has the row, so a failure or a restore keeps or loses them together. A scan by the
 // owner would instead send every row's key over a channel. journal/jobs.md has the other options.
+//
+// A visit that keeps failing must be neither dropped nor allowed to stop the schedule. At its deadline it becomes overdue: its run counts
+// it as failed and can end, and the send moves to the job's overdue run on that partition. That is a Run without a scan, which
+// exists while it has a visit, and obeys the job's pauses and cancellation like any other. Invariant: every pending visit belongs to
+// exactly one Run. Letting the next run stand for the missed visit would bound their number, but a visit may depend on its run's ID.
 package jobs
 
 import (
@@ -29,6 +34,7 @@ const (
 	slotWaitKind   = 'w' // JobStatus.key, or the name of a module's list -> JobWaitLink
 	tenantWaitKind = 't' // JobStatus.key, or the name of a tenant's list -> JobWaitLink
 	failureKind    = 'f' // serial, row's store key -> JobFailure
+	overdueKind    = 'd' // JobStatus.key, 0, due time of the run, row's store key -> JobFailure
 	startKind      = 's' // serial -> JobRunStart
 	progressKind   = 'p' // serial -> JobProgress
 	batchKind      = 'b' // serial -> JobBatch

@@ -38,14 +38,16 @@ func (o *Owner) ListJobs(selection *wire.ListJobsRequest, isHoldingPayments bool
 		list.Jobs = append(list.Jobs, record.Status)
 	}
 	if selection.IncludesFailures && len(records) == 1 {
-		list.Failures = o.listFailures(records[0])
+		status := records[0].Status
+		list.Failures = append(o.listFailures(makeOverduePrefix(status.Key), len(status.OverduePartitions) > 0),
+			o.listFailures(makeRunKey(failureKind, status.Run.GetSerial(), nil), isRunning(records[0]))...)
 	}
 	return list
 }
 
 func (o *Owner) findWaitingReason(record *corepb.JobRecord, isHoldingPayments bool) string {
 	status, key := record.Status, placement.ParseJobKey(record.Status.Key)
-	if !isRunning(record) && status.NextDueUnixNanos == 0 {
+	if isFinal(record) {
 		return ""
 	}
 	job, err := findRunnableJob(o.Modules.GetActiveVersion(key.Module), record.Specification, o.base.Metadata.Version)
@@ -55,20 +57,19 @@ func (o *Owner) findWaitingReason(record *corepb.JobRecord, isHoldingPayments bo
 	switch {
 	case err != nil:
 		return err.Error()
-	case isRunning(record) && isHoldingPayments:
+	case len(listActivePartitions(status)) > 0 && isHoldingPayments:
 		return "payments are held"
-	case !isRunning(record) && status.NextDueUnixNanos <= o.base.Metadata.LogUnixNanos && !o.admitsRun(key):
+	case !isRunning(record) && status.NextDueUnixNanos != 0 && status.NextDueUnixNanos <= o.base.Metadata.LogUnixNanos && !o.admitsRun(key):
 		return "the module or the tenant has reached its limit of unfinished runs"
 	}
 	return ""
 }
 
-func (o *Owner) listFailures(record *corepb.JobRecord) (failures []*wire.JobFailure) {
-	prefix := makeRunKey(failureKind, record.Status.Run.GetSerial(), nil)
+func (o *Owner) listFailures(prefix []byte, mayRetry bool) (failures []*wire.JobFailure) {
 	o.base.Store.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		failure := &wire.JobFailure{}
 		o.base.Store.DecodeRecord(key, value, failure)
-		failure.IsRetrying = failure.IsRetrying && isRunning(record)
+		failure.IsRetrying = failure.IsRetrying && mayRetry
 		failures = append(failures, failure)
 		return true
 	})

@@ -43,9 +43,10 @@ func (o *Owner) readRecord(key string) *corepb.JobRecord {
 }
 
 func (o *Owner) storeRecord(record *corepb.JobRecord) {
-	if !isRunning(record) && record.Status.NextDueUnixNanos == 0 { // The request may have patient data.
+	if isFinal(record) { // The request may have patient data.
 		record.Specification, record.CausePeriods = &corepb.JobSpecification{Caller: record.Specification.GetCaller()}, nil
 	}
+	o.updatePausedCount(record)
 	o.base.Store.WriteRecord(makeRecordKey(record.Status.Key), record)
 }
 
@@ -61,6 +62,18 @@ func (o *Owner) storeState(ownerState *corepb.JobOwnerState) {
 
 func isRunning(record *corepb.JobRecord) bool {
 	return len(record.Status.Run.GetUnfinishedPartitions()) > 0
+}
+
+// isFinal reports whether no visit of the job can commit again.
+func isFinal(record *corepb.JobRecord) bool {
+	return !isRunning(record) && record.Status.NextDueUnixNanos == 0 && len(record.Status.OverduePartitions) == 0
+}
+
+// listActivePartitions returns a new list of the partitions on which a visit of the job can commit.
+func listActivePartitions(status *wire.JobStatus) []uint32 {
+	partitions := slices.Concat(status.Run.GetUnfinishedPartitions(), status.OverduePartitions)
+	slices.Sort(partitions)
+	return slices.Compact(partitions)
 }
 
 // ApplyControl takes a due send with a JobControl, on any partition.
@@ -193,25 +206,33 @@ func (o *Owner) beginRun(record *corepb.JobRecord) {
 }
 
 // listPartitions returns those that can have a row of the job.
-func (o *Owner) listPartitions(specification *corepb.JobSpecification) (partitions []uint32) {
+func (e *environment) listPartitions(specification *corepb.JobSpecification) (partitions []uint32) {
 	if entityID := specification.Options.GetEntityId(); entityID != "" {
-		return []uint32{uint32(o.base.Locator.GetPartition(placement.FormatEntity(specification.Declaration.GetEntityType(), entityID)))}
+		return []uint32{uint32(e.base.Locator.GetPartition(placement.FormatEntity(specification.Declaration.GetEntityType(), entityID)))}
 	}
-	for partition := range o.base.Locator.Placement.GetPartitionCount() {
+	for partition := range e.base.Locator.Placement.GetPartitionCount() {
 		partitions = append(partitions, uint32(partition))
 	}
 	return partitions
 }
 
-// sendDirectives takes a nil start after the first call of a run. It does nothing between runs.
+// sendDirectives takes a nil start after the first call of a run.
 func (o *Owner) sendDirectives(record *corepb.JobRecord, start *corepb.JobRunStart) {
-	run := record.Status.Run
-	for _, partition := range run.GetUnfinishedPartitions() {
-		o.sendMessage(group.ID(partition), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_JobDirective{JobDirective: &corepb.JobDirective{
-			Serial: run.Serial, Revision: record.Revision, IsPaused: record.Status.IsPaused, IsCancelled: run.IsCancelled,
-			PartitionCount: record.PartitionCount, Start: start,
-		}}})
+	for _, partition := range listActivePartitions(record.Status) {
+		o.sendDirective(record, start, partition)
 	}
+}
+
+func (o *Owner) sendDirective(record *corepb.JobRecord, start *corepb.JobRunStart, partition uint32) {
+	status := record.Status
+	directive := &corepb.JobDirective{
+		Serial: status.Run.Serial, Revision: record.Revision, IsPaused: status.IsPaused, IsCancelled: status.Run.IsCancelled,
+		PartitionCount: record.PartitionCount, Start: start,
+	}
+	if slices.Contains(status.OverduePartitions, partition) {
+		directive.OverdueKey, directive.IsJobCancelled = status.Key, status.IsCancelled
+	}
+	o.sendMessage(group.ID(partition), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_JobDirective{JobDirective: directive}})
 }
 
 // cancelJob leaves a finished job as it is.
@@ -220,7 +241,10 @@ func (o *Owner) cancelJob(record *corepb.JobRecord) {
 		status.IsCancelled, status.NextDueUnixNanos, record.IsOverdue = true, 0, false
 		o.removeWaitingRun(status.Key)
 	}
-	o.cancelRun(record)
+	if o.cancelRun(record); len(record.Status.OverduePartitions) > 0 {
+		record.Status.IsCancelled = true
+		o.sendDirectives(record, nil)
+	}
 }
 
 func (o *Owner) cancelRun(record *corepb.JobRecord) {
@@ -258,9 +282,9 @@ func (o *Owner) setPaused(record *corepb.JobRecord, isPaused bool) {
 	if status.IsPaused == isPaused {
 		return
 	}
-	if status.IsPaused = isPaused; isRunning(record) {
+	if status.IsPaused = isPaused; isRunning(record) || len(status.OverduePartitions) > 0 {
 		if status.Run.UnpausedPartitions = nil; isPaused {
-			record.Revision, status.Run.UnpausedPartitions = record.Revision+1, slices.Clone(status.Run.UnfinishedPartitions)
+			record.Revision, status.Run.UnpausedPartitions = record.Revision+1, listActivePartitions(status)
 		}
 		o.sendDirectives(record, nil)
 	}

@@ -19,21 +19,30 @@ var stepEndRun = probe.NewStep("core.end_job_run")
 func (o *Owner) applyReport(report *corepb.JobReport, partition uint32) {
 	record := o.readRecord(report.Key)
 	// Only lost history causes this, and the channel that carried the run's start reports that.
-	if record == nil || !slices.Contains(record.Status.Run.GetUnfinishedPartitions(), partition) {
+	if record == nil || !slices.Contains(listActivePartitions(record.Status), partition) {
 		return
 	}
-	run, isSender := record.Status.Run, func(other uint32) bool { return other == partition }
+	if report.IsFromOverdueRun {
+		o.applyOverdueReport(record, report, partition)
+	} else if slices.Contains(record.Status.Run.UnfinishedPartitions, partition) {
+		o.applyRunReport(record, report, partition)
+	}
+	if run := record.Status.Run; report.PausedRevision == record.Revision || !slices.Contains(listActivePartitions(record.Status), partition) {
+		run.UnpausedPartitions = slices.DeleteFunc(run.UnpausedPartitions, func(other uint32) bool { return other == partition })
+	}
+	o.storeRecord(record)
+}
+
+func (o *Owner) applyRunReport(record *corepb.JobRecord, report *corepb.JobReport, partition uint32) {
+	run := record.Status.Run
 	run.Counts.VisitedCount += report.Counts.GetVisitedCount()
 	run.Counts.FailedCount += report.Counts.GetFailedCount()
 	run.Counts.RetryingCount += report.Counts.GetRetryingCount()
 	if report.Failure != nil {
-		o.updateFailure(record, report.Failure)
-	}
-	if report.IsFinished || report.PausedRevision == record.Revision {
-		run.UnpausedPartitions = slices.DeleteFunc(run.UnpausedPartitions, isSender)
+		o.updateFailure(makeRunKey(failureKind, run.Serial, report.Failure.RowKey), report.Failure, &record.ListedFailureCount)
 	}
 	if report.IsFinished {
-		run.UnfinishedPartitions = slices.DeleteFunc(run.UnfinishedPartitions, isSender)
+		run.UnfinishedPartitions = slices.DeleteFunc(run.UnfinishedPartitions, func(other uint32) bool { return other == partition })
 		// Dividing the rate again after each partition would take a message for each pair of them.
 		if unfinishedCount := uint32(len(run.UnfinishedPartitions)); unfinishedCount == 0 {
 			o.endRun(record)
@@ -42,20 +51,19 @@ func (o *Owner) applyReport(report *corepb.JobReport, partition uint32) {
 			o.sendDirectives(record, nil)
 		}
 	}
-	o.storeRecord(record)
 }
 
-func (o *Owner) updateFailure(record *corepb.JobRecord, failure *wire.JobFailure) {
-	key := makeRunKey(failureKind, record.Status.Run.Serial, failure.RowKey)
+// updateFailure stores failure under key, in a list of listedCount failures. One without a code deletes key.
+func (o *Owner) updateFailure(key []byte, failure *wire.JobFailure, listedCount *uint32) {
 	switch isListed := o.base.Store.Get(key) != nil; {
 	case failure.Code == "" && isListed:
-		record.ListedFailureCount--
+		*listedCount--
 		o.base.Store.Delete(key)
 	case failure.Code == "":
 	case isListed:
 		o.base.Store.WriteRecord(key, failure)
-	case record.ListedFailureCount < MaxListedFailureCount:
-		record.ListedFailureCount++
+	case *listedCount < MaxListedFailureCount:
+		*listedCount++
 		o.base.Store.WriteRecord(key, failure)
 	}
 }

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -78,7 +79,8 @@ func (t *Runs) addRun(progress *corepb.JobProgress) *Run {
 		t.base.Store.RecordFault(fmt.Errorf("the records of run %d of a job are missing or malformed", serial))
 		return nil
 	}
-	run.key, t.list = placement.ParseJobKey(run.start.Key), append(t.list, run)
+	index, _ := slices.BinarySearchFunc(t.list, serial, func(other *Run, serial uint64) int { return cmp.Compare(other.progress.Directive.Serial, serial) })
+	run.key, t.list = placement.ParseJobKey(run.start.Key), slices.Insert(slices.Clip(t.list), index, run)
 	return run
 }
 
@@ -97,7 +99,8 @@ func (t *Runs) FindRun(serial uint64) *Run {
 
 func (t *Runs) applyDirective(directive *corepb.JobDirective) {
 	start, stored := directive.Start, directive.CloneVT()
-	if stored.Start = nil; start == nil {
+	t.redirectOverdueRun(directive, t.FindRun(directive.Serial))
+	if stored.Start, stored.OverdueKey, stored.IsJobCancelled = nil, "", false; start == nil {
 		if run := t.FindRun(directive.Serial); run != nil {
 			run.progress.Directive, run.isChanged = stored, true
 			run.progress.NextVisitUnixNanos = min(run.progress.NextVisitUnixNanos, t.base.Metadata.LogUnixNanos+run.getVisitIntervalNanos()+run.getStaggerNanos())
@@ -187,9 +190,11 @@ func (r *Run) isFinished() bool {
 	return r.progress.Phase == corepb.JobPhase_JOB_PHASE_SELECTED && r.progress.PendingCount == 0
 }
 
-func (r *Run) canConfirmPause() bool {
-	directive := r.progress.Directive
-	return directive.IsPaused && r.progress.PausedRevision != directive.Revision && !r.hasVisitInFlight()
+// canConfirmPause answers for both runs that a job can have on a partition.
+func (t *Runs) canConfirmPause(run *Run) bool {
+	directive := run.progress.Directive
+	return directive.IsPaused && run.progress.PausedRevision != directive.Revision &&
+		!slices.ContainsFunc(t.list, func(other *Run) bool { return other.start.Key == run.start.Key && other.hasVisitInFlight() })
 }
 
 func (r *Run) hasUnreportedCounts() bool { return r.progress.UnreportedCounts.SizeVT() > 0 }
@@ -198,7 +203,7 @@ func (r *Run) hasUnreportedCounts() bool { return r.progress.UnreportedCounts.Si
 func (t *Runs) GetNextDueTime(mayVisitRows bool) int64 {
 	unixNanos := int64(math.MaxInt64)
 	for _, run := range t.list {
-		if run.isFinished() || run.canConfirmPause() {
+		if run.isFinished() || t.canConfirmPause(run) {
 			return 0
 		}
 		if run.hasUnreportedCounts() {
@@ -221,7 +226,7 @@ func (t *Runs) ReportProgress() {
 			if run.deleteMarkers() {
 				t.finishRun(run)
 			}
-		case run.canConfirmPause():
+		case t.canConfirmPause(run):
 			progress.PausedRevision = progress.Directive.Revision
 			run.sendReport(&corepb.JobReport{PausedRevision: progress.PausedRevision})
 		case !run.hasUnreportedCounts() || now < progress.NextReportUnixNanos:
@@ -237,6 +242,7 @@ func (t *Runs) ReportProgress() {
 func (r *Run) sendReport(report *corepb.JobReport) {
 	progress := r.progress
 	report.Key, report.Counts, progress.UnreportedCounts = r.start.Key, progress.UnreportedCounts, &wire.JobCounts{}
+	report.IsFromOverdueRun = r.isOverdueRun()
 	progress.NextReportUnixNanos, r.isChanged = r.base.Metadata.LogUnixNanos+reportIntervalNanos, true
 	r.sendMessage(placement.JobOwnerPartition, &corepb.ChannelMessage{Body: &corepb.ChannelMessage_JobReport{JobReport: report}})
 }

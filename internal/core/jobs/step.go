@@ -122,7 +122,7 @@ func (r *Run) readCandidates(candidateCount, keyCount int) *candidateBatch {
 
 // isSelectable spares the rate the rows of an index that a visit would skip. The scan of a table has checked its own.
 func (r *Run) isSelectable(rowKey []byte) bool {
-	return !r.hasIndex() || !r.isSelected(rowKey) && r.BuildRequest(rowKey) != nil
+	return !r.hasIndex() || !r.isSelected(rowKey) && r.BuildRequest(&corepb.JobVisit{RowKey: rowKey}) != nil
 }
 
 func (r *Run) selectRow(rowKey []byte, causePeriods []*wire.CausePeriod) *corepb.Send {

@@ -5,6 +5,7 @@ package jobs
 
 import (
 	"bytes"
+	"cmp"
 	"unicode/utf8"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -13,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/jobrules"
 )
 
@@ -28,7 +30,8 @@ var stepCommitVisit = probe.NewStep("core.commit_job_visit")
 func (r *Run) GetVersion() *modules.Version { return r.version }
 
 // BuildRequest returns nil if the row is gone, or the run no longer selects it. It requires that CanVisit has just returned true.
-func (r *Run) BuildRequest(rowKey []byte) []byte {
+func (r *Run) BuildRequest(visit *corepb.JobVisit) []byte {
+	rowKey := visit.RowKey
 	stored := r.base.Store.Get(rowKey)
 	entity := state.GetRowEntity(rowKey)
 	_, entityID := placement.ParseEntity(entity)
@@ -37,8 +40,8 @@ func (r *Run) BuildRequest(rowKey []byte) []byte {
 		return nil
 	}
 	request := wire.JobVisitRequest{
-		JobId: r.key.ID, RunId: r.start.RunId, Request: r.start.Specification.Options.Request,
-		DueUnixSeconds: r.start.DueUnixNanos / state.NanosPerSecond, EntityId: entityID, Row: r.job.ProjectRow(stored[1:]),
+		JobId: r.key.ID, RunId: cmp.Or(visit.RunId, r.start.RunId), Request: r.start.Specification.Options.Request,
+		DueUnixSeconds: cmp.Or(visit.DueUnixNanos, r.start.DueUnixNanos) / state.NanosPerSecond, EntityId: entityID, Row: r.job.ProjectRow(stored[1:]),
 	}
 	if utf8.Valid(key) {
 		request.Key = string(key)
@@ -51,10 +54,11 @@ func (r *Run) BuildRequest(rowKey []byte) []byte {
 // IsRequestCurrent reports whether the attempt of a visit, whose row was not locked, would still begin with request.
 func (t *Runs) IsRequestCurrent(visit *corepb.JobVisit, request []byte) bool {
 	run := t.FindRun(visit.Serial)
-	return run != nil && run.CanVisit() && bytes.Equal(run.BuildRequest(visit.RowKey), request)
+	return run != nil && run.CanVisit() && bytes.Equal(run.BuildRequest(visit), request)
 }
 
-// RecordResult takes a try of the visit in send, before the send queue settles it. That must not retry an abandoned one.
+// RecordResult takes a try of the visit in send, before the send queue settles it. That must not retry an abandoned one,
+// which exists only without version.OverdueVisitsStay.
 func (t *Runs) RecordResult(send *corepb.Send, result state.Result) (isAbandoned bool) {
 	run := t.FindRun(send.JobVisit.Serial)
 	switch {
@@ -65,18 +69,29 @@ func (t *Runs) RecordResult(send *corepb.Send, result state.Result) (isAbandoned
 		run.EndVisit(send, nil)
 	case result.Record != nil:
 		run.EndVisit(send, result.Record.Rejection)
-	case result.SendFailure != nil && send.Failure == nil:
-		run.progress.RetryingCount++
-		run.progress.UnreportedCounts.RetryingCount++
-		run.reportFailure(send, result.SendFailure, true)
-	case result.SendFailure != nil && jobrules.IsVisitOverdue(send.Failure.FirstUnixNanos, run.start.NextDueUnixNanos, t.base.Metadata.LogUnixNanos):
-		run.EndVisit(send, result.SendFailure)
-		return true
+	case result.SendFailure != nil:
+		if send.Failure == nil {
+			run.recordFirstFailure(send, result.SendFailure)
+		}
+		if version.OverdueVisitsStay.AppliesAt(t.base.Metadata.Version) {
+			t.checkDeadline(run, send, result.SendFailure)
+		} else if nextDue := run.start.NextDueUnixNanos; send.Failure != nil && nextDue != 0 &&
+			t.base.Metadata.LogUnixNanos >= max(nextDue, send.Failure.FirstUnixNanos+jobrules.MaxVisitWaitNanos) {
+			run.EndVisit(send, result.SendFailure)
+			return true
+		}
 	}
 	return false
 }
 
-// EndVisit takes a visit that will not be tried again. cause is nil unless it counts as failed.
+// recordFirstFailure takes a visit that r has not counted as retrying.
+func (r *Run) recordFirstFailure(send *corepb.Send, cause *wire.Rejection) {
+	r.progress.RetryingCount++
+	r.progress.UnreportedCounts.RetryingCount++
+	r.reportFailure(send, cause, true)
+}
+
+// EndVisit takes a visit that r will not try again. cause is nil unless it counts as failed.
 func (r *Run) EndVisit(send *corepb.Send, cause *wire.Rejection) {
 	progress, wasRetrying := r.progress, send.Failure != nil
 	progress.PendingCount, r.isChanged = progress.PendingCount-1, true
@@ -97,5 +112,6 @@ func (r *Run) EndVisit(send *corepb.Send, cause *wire.Rejection) {
 func (r *Run) reportFailure(send *corepb.Send, cause *wire.Rejection, isRetrying bool) {
 	r.sendReport(&corepb.JobReport{Failure: &wire.JobFailure{
 		RowKey: send.JobVisit.RowKey, Code: cause.GetCode(), Message: truncateText(cause.GetMessage(), maxFailureMessageBytes), IsRetrying: isRetrying,
+		RunId: send.JobVisit.RunId, DueUnixNanos: send.JobVisit.DueUnixNanos,
 	}})
 }

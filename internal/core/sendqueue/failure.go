@@ -58,7 +58,23 @@ func (q *Queue) ScheduleRetry(send *corepb.Send, cause *wire.Rejection) {
 	if version.RetriesForgetTheirAttempt.AppliesAt(q.metadata.Version) {
 		send.ActiveCodeHash = nil // The next try may fail before it runs.
 	}
+	// The run of a visit waits for its first try from the deadline on.
+	if now, deadline := q.metadata.LogUnixNanos, send.JobVisit.GetDeadlineUnixNanos(); now < deadline && deadline < now+delay {
+		send.DueUnixNanos = deadline
+		q.QueueSend(send)
+		return
+	}
 	q.PostponeSend(send, delay, delay)
+}
+
+// CountRetryBytes returns the size of the queued sends to module that are blocked or have failed.
+func (q *Queue) CountRetryBytes(module string) (byteCount uint64) {
+	for _, summary := range q.metadata.Sends.GetSubqueues() {
+		if summary.IsRetry && summary.ReceiverModule == module {
+			byteCount += summary.QueuedBytes
+		}
+	}
+	return byteCount
 }
 
 // ExpediteRetries makes every failed or blocked send to module due in the next entry, and ends its throttles.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"net/http"
 	"strings"
@@ -85,6 +86,9 @@ func (s jobRoutes) findJob(r *http.Request, includesFailures bool) (client.JobFa
 	if failure != nil {
 		return client.JobFailureList{}, failure
 	}
+	for _, failed := range list.Failures {
+		failed.RunId = cmp.Or(failed.RunId, list.Jobs[0].Run.GetRunId())
+	}
 	return client.JobFailureList{Job: convertJob(list.Jobs[0]), Failures: convertSlice(list.Failures, convertJobFailure)}, nil
 }
 
@@ -121,12 +125,12 @@ func (s jobRoutes) postJobAction(action wire.EffectAction) endpoint {
 }
 
 func getJobState(status *wire.JobStatus) client.JobState {
-	switch isRunning := len(status.Run.GetUnfinishedPartitions()) > 0; {
-	case isRunning && status.Run.IsCancelled:
+	switch isRunning, isRetrying := len(status.Run.GetUnfinishedPartitions()) > 0, len(status.OverduePartitions) > 0; {
+	case isRunning && status.Run.IsCancelled || isRetrying && status.IsCancelled:
 		return client.JobCancelling
 	case status.IsCancelled:
 		return client.JobCancelled
-	case !isRunning && status.NextDueUnixNanos == 0:
+	case !isRunning && !isRetrying && status.NextDueUnixNanos == 0:
 		return client.JobFinished
 	case len(status.Run.GetUnpausedPartitions()) > 0:
 		return client.JobPausing
@@ -134,6 +138,8 @@ func getJobState(status *wire.JobStatus) client.JobState {
 		return client.JobPaused
 	case isRunning:
 		return client.JobRunning
+	case isRetrying:
+		return client.JobRetrying
 	}
 	return client.JobScheduled
 }
@@ -142,7 +148,7 @@ func convertJob(status *wire.JobStatus) client.Job {
 	job := client.Job{
 		JobKey: client.JobKey(placement.ParseJobKey(status.Key)), State: getJobState(status), WaitingReason: status.WaitingReason, Subject: status.Subject,
 		RowsPerSecond: status.RowsPerSecond, IntervalSeconds: status.IntervalNanos / int64(time.Second),
-		NextDueAt: convertTime(status.NextDueUnixNanos), RunCount: status.RunCount,
+		NextDueAt: convertTime(status.NextDueUnixNanos), RunCount: status.RunCount, OverdueVisitCount: status.OverdueVisitCount,
 	}
 	if run := status.Run; run != nil {
 		job.Run = &client.JobRun{
@@ -157,7 +163,7 @@ func convertJob(status *wire.JobStatus) client.Job {
 
 func convertJobFailure(source *wire.JobFailure) client.JobFailure {
 	entity, rest, _ := bytes.Cut(source.RowKey[min(len(source.RowKey), 1):], []byte{0})
-	failure := client.JobFailure{Entity: string(entity), Code: source.Code, Message: source.Message, IsRetrying: source.IsRetrying}
+	failure := client.JobFailure{Entity: string(entity), Code: source.Code, Message: source.Message, IsRetrying: source.IsRetrying, RunID: source.RunId}
 	if _, key, _ := bytes.Cut(rest, []byte{0}); utf8.Valid(key) {
 		failure.Key = string(key)
 	} else {

@@ -160,6 +160,8 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		ActiveCodeHashes:    map[string]client.Hash{},
 		Outboxes:            convertSlice(report.Outboxes, convertOutbox),
 		BlockedJobRunCount:  report.BlockedJobRunCount,
+		OverdueVisitCount:   report.OverdueVisitCount,
+		PausedJobCount:      report.PausedJobCount,
 		Expiries:            convertSlice(report.Expiries, convertExpiry),
 		Indexes:             convertSlice(report.Indexes, convertIndex),
 	}

@@ -73,6 +73,8 @@ type charge struct {
 	ValidUnixMillis int64 `quorate:"5,valid_unix_millis"`
 	IsPending       bool  `quorate:"6,is_pending"`
 	IsPaid          bool  `quorate:"7,is_paid"`
+	// A visit of the job pay fails for this long after its run was due.
+	PayDelaySeconds int64 `quorate:"8,pay_delay_seconds"`
 }
 
 type counter struct {
@@ -105,8 +107,9 @@ type chargesRequest struct {
 	Count       int    `quorate:"4,count"`
 	AmountCents int64  `quorate:"5,amount_cents"`
 	// A Rank of 0 leaves the charges out of the index.
-	Rank          int64 `quorate:"6,rank,optional"`
-	InvalidMillis int64 `quorate:"7,invalid_millis,optional"`
+	Rank            int64 `quorate:"6,rank,optional"`
+	InvalidMillis   int64 `quorate:"7,invalid_millis,optional"`
+	PayDelaySeconds int64 `quorate:"8,pay_delay_seconds,optional"`
 }
 
 // putCharges keeps the state of an existing charge's payment.
@@ -115,7 +118,7 @@ func putCharges(ctx *sdk.Context, request chargesRequest) (sdk.Empty, error) {
 		key := request.KeyPrefix + strconv.Itoa(number)
 		row, _ := charges.Get(ctx, request.AccountID, key)
 		row.PayeeID, row.AmountCents, row.Rank, row.IsRanked = request.PayeeID, request.AmountCents, request.Rank, request.Rank != 0
-		row.ValidUnixMillis = ctx.Now().UnixMilli() + request.InvalidMillis
+		row.ValidUnixMillis, row.PayDelaySeconds = ctx.Now().UnixMilli()+request.InvalidMillis, request.PayDelaySeconds
 		charges.Put(ctx, request.AccountID, key, row)
 	}
 	increment(ctx, tallies, request.PayeeID, "")
@@ -206,6 +209,9 @@ func tallyCharge(ctx *sdk.Context, visit chargeVisit) error {
 
 // payCharge uses another key in each run, so only its row keeps a charge from being paid twice.
 func payCharge(ctx *sdk.Context, visit chargeVisit) error {
+	if delaySeconds := visit.Row.PayDelaySeconds; delaySeconds > 0 && ctx.Now().Unix() < visit.DueUnixSeconds+delaySeconds {
+		return errors.New("the charge is not payable yet")
+	}
 	if row := visit.Row; !row.IsPending && !row.IsPaid {
 		row.IsPending = true
 		charges.Put(ctx, visit.EntityID, visit.Key, row)

@@ -182,17 +182,31 @@ func TestInvalidJobDeclarationIsRefused(t *testing.T) {
 	}
 }
 
-func TestFailingVisitEndsOnceTheNextRunIsDue(t *testing.T) {
-	h, day := newHarness(t), 24*time.Hour
+func TestFailingVisitOutlivesItsRunAndCommitsOnce(t *testing.T) {
 	start := time.Date(2030, time.January, 7, 6, 0, 0, 0, time.UTC)
-	h.SetTime(start)
-	h.putCharges(chargesRequest{AccountID: "C", PayeeID: "P", KeyPrefix: "late", Count: 1, AmountCents: 1, InvalidMillis: (7 * day).Milliseconds()})
-	require.NoError(t, h.startJob(startRequest{Name: "audit", JobID: "daily", StartUnixSeconds: start.Unix(), IntervalSeconds: int64(day.Seconds())}))
-	for _, offset := range []time.Duration{0, day - 1, day} {
-		h.SetTime(start.Add(offset))
-		run := h.RunJobs()[0]
-		require.Len(t, run.Failures, 1)
-		require.Equal(t, offset == day, run.IsFinished)
+	for interval, deadline := range map[time.Duration]time.Duration{0: time.Hour, time.Minute: time.Minute, 24 * time.Hour: time.Hour} {
+		h := newHarness(t)
+		h.SetTime(start)
+		h.putCharges(chargesRequest{AccountID: "C", PayeeID: "P", KeyPrefix: "late", Count: 1, AmountCents: 1, InvalidMillis: (48 * time.Hour).Milliseconds()})
+		require.NoError(t, h.startJob(startRequest{Name: "audit", JobID: "j", StartUnixSeconds: start.Unix(), IntervalSeconds: int64(interval.Seconds())}))
+		for _, offset := range []time.Duration{0, deadline - 1, deadline} {
+			h.SetTime(start.Add(offset))
+			run := h.RunJobs()[0]
+			require.Len(t, run.Failures, 1)
+			require.Equal(t, offset == deadline, run.IsFinished)
+		}
+		completed := h.listReports("j")[0]
+		require.Equal(t, []int64{1, 7, 1}, []int64{completed.CompletionCount, completed.VisitedCount, completed.FailedCount})
+
+		h.SetTime(start.Add(24 * time.Hour))
+		require.Len(t, h.RunJobs(), 1+int(min(interval, 1)), "the overdue visit is retried beside any next run")
+		h.SetTime(start.Add(48 * time.Hour))
+		require.Equal(t, sdktest.JobRun{Name: "audit", JobID: "j", RunID: completed.RunID, VisitedCount: 8, Failures: []sdktest.JobFailure{}, IsFinished: true}, h.RunJobs()[0])
+		h.RunJobs()
+		visits, err := sdktest.Call[page[counter]](h.Harness, "list_visits", rowRequest{AccountID: "C"})
+		require.NoError(t, err)
+		require.Len(t, visits.Rows, len(h.listReports("j")), "each run has visited the row")
+		require.Equal(t, counter{Key: completed.RunID + " late0 P", Count: 1}, visits.Rows[0])
+		require.Equal(t, completed, h.listReports("j")[0])
 	}
-	require.Equal(t, "daily@2030-01-08T06:00:00Z", h.RunJobs()[0].RunID)
 }

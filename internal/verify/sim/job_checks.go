@@ -20,10 +20,11 @@ const (
 	counterJobRunFinished  = "outcome.job_run_finished"
 	counterJobRunCancelled = "outcome.job_run_cancelled"
 	counterTenantJobRun    = "outcome.tenant_job_run_finished"
+	counterOverdueVisit    = "outcome.overdue_visit_committed"
 	counterLostChargePaid  = "outcome.lost_job_payment"
 )
 
-var jobCounterNames = []string{counterJobRunFinished, counterJobRunCancelled, counterTenantJobRun}
+var jobCounterNames = []string{counterJobRunFinished, counterJobRunCancelled, counterTenantJobRun, counterOverdueVisit}
 
 type chargePayment struct {
 	AccountID string `json:"account_id"`
@@ -56,6 +57,8 @@ type billingReport struct {
 type runVisits struct {
 	visitCount, permanentCount, tallyCount int64
 	payeeIDs                               []string
+	// cancelledCount counts the overdue visits that the job's cancellation has ended, and that its record lists.
+	cancelledCount int64
 }
 
 func makeBillingCaller(tenant string) wire.Caller {
@@ -127,6 +130,13 @@ func (j *jobWorkload) verifyJobs() {
 		reports := listBillingRows[billingReport](j, "list_reports", key.ID)
 		j.require(uint64(len(reports)) == job.RunCount && (key.Name == "pay" || job.RunCount == 1),
 			"jobs: %s has had %d runs, and %d have completed", job.Key, job.RunCount, len(reports))
+		j.require(job.OverdueVisitCount == 0, "jobs: %s has ended with %d overdue visits", job.Key, job.OverdueVisitCount)
+		for _, failure := range j.listFailures(job.Key) {
+			if visits := visitsByRunID[failure.RunId]; failure.RunId != "" && job.IsCancelled {
+				visits.cancelledCount++
+				visitsByRunID[failure.RunId] = visits
+			}
+		}
 		for _, report := range reports {
 			j.verifyRun(key, report, visitsByRunID[report.RunID])
 			delete(visitsByRunID, report.RunID)
@@ -141,8 +151,12 @@ func (j *jobWorkload) verifyJobs() {
 }
 
 func (j *jobWorkload) verifyRun(key placement.JobKey, report billingReport, visits runVisits) {
-	j.require(report.CompletionCount == 1 && report.Tenant == key.Tenant && report.VisitedCount == visits.visitCount &&
-		(key.Name == "pay" || visits.tallyCount == visits.visitCount), "jobs: %s has the completion %+v for the visits %+v", key, report, visits)
+	// Only the job pay has overdue visits. Its completion counts them as failed.
+	lateCount := visits.visitCount - report.VisitedCount
+	overdueCount := lateCount + visits.cancelledCount
+	j.counts[counterOverdueVisit] += uint64(max(lateCount, 0))
+	j.require(report.CompletionCount == 1 && report.Tenant == key.Tenant && lateCount >= 0 && overdueCount <= report.FailedCount &&
+		(key.Name == "pay" || visits.tallyCount == visits.visitCount && overdueCount == 0), "jobs: %s has the completion %+v for the visits %+v", key, report, visits)
 	j.require(key.Tenant == "" || !slices.ContainsFunc(visits.payeeIDs, func(payeeID string) bool { return payeeID != key.Tenant }),
 		"jobs: %s has visited the rows of %v", key, visits.payeeIDs)
 	if report.IsCancelled {
@@ -157,6 +171,7 @@ func (j *jobWorkload) verifyRun(key placement.JobKey, report billingReport, visi
 	if key.Tenant == formatBillingPayee(1) {
 		expectedFailedCount = 0
 	}
+	expectedCount, expectedFailedCount = expectedCount-visits.cancelledCount, expectedFailedCount+overdueCount
 	j.require(visits.permanentCount == expectedCount && report.FailedCount == expectedFailedCount,
 		"jobs: run %s of %s has visited %d permanent rows and failed for %d, expected %d and %d",
 		report.RunID, key, visits.permanentCount, report.FailedCount, expectedCount, expectedFailedCount)

@@ -26,6 +26,8 @@ const (
 	// Each account has this many permanent charges of each payee. The first account has one more, which every visit rejects.
 	permanentChargeCount = 3
 	rejectedKeyPrefix    = "rejected"
+	// In odd seeds, each run of the job pay fails for some permanent charges until after the next is due.
+	overdueChargeDelaySeconds = 5
 
 	// The invariants read every row after each entry, so the load ends early in the seeds whose faults last for minutes.
 	jobLoadDuration        = 25 * time.Second
@@ -82,8 +84,13 @@ func (j *jobWorkload) createRequest(handlerName, format string, arguments ...any
 
 // createCharges gives the charges a random rank, so that it moves existing ones in the index.
 func (j *jobWorkload) createCharges(account, payee int, keyPrefix string, count, amountCents, invalidMillis int) *wire.Request {
-	return j.createRequest("put_charges", `{"account_id":%q,"payee_id":%q,"key_prefix":%q,"count":%d,"amount_cents":%d,"rank":%d,"invalid_millis":%d}`,
-		formatBillingAccount(account), formatBillingPayee(payee), keyPrefix, count, amountCents, 1+j.random.IntN(100), invalidMillis)
+	delaySeconds := 0
+	if j.seed%2 == 1 && account == 1 && keyPrefix == formatPermanentPrefix(0) {
+		delaySeconds = overdueChargeDelaySeconds
+	}
+	return j.createRequest("put_charges",
+		`{"account_id":%q,"payee_id":%q,"key_prefix":%q,"count":%d,"amount_cents":%d,"rank":%d,"invalid_millis":%d,"pay_delay_seconds":%d}`,
+		formatBillingAccount(account), formatBillingPayee(payee), keyPrefix, count, amountCents, 1+j.random.IntN(100), invalidMillis, delaySeconds)
 }
 
 func formatPermanentPrefix(payee int) string { return fmt.Sprint("permanent", payee, "-") }
@@ -203,9 +210,16 @@ func (j *jobWorkload) sendOperatorRequest() {
 	}
 }
 
+func (j *jobWorkload) readJobList(selection *wire.ListJobsRequest) *wire.JobList {
+	return j.waitForSuccess(&wire.Request{Group: uint32(placement.JobOwnerPartition), Operation: &wire.Request_ListJobs{ListJobs: selection}}).GetJobs()
+}
+
 func (j *jobWorkload) listJobs() []*wire.JobStatus {
-	request := &wire.Request{Group: uint32(placement.JobOwnerPartition), Operation: &wire.Request_ListJobs{ListJobs: &wire.ListJobsRequest{}}}
-	return j.waitForSuccess(request).GetJobs().GetJobs()
+	return j.readJobList(&wire.ListJobsRequest{}).GetJobs()
+}
+
+func (j *jobWorkload) listFailures(key string) []*wire.JobFailure {
+	return j.readJobList(&wire.ListJobsRequest{Key: key, IncludesFailures: true}).GetFailures()
 }
 
 // finishJobs requires that the clients have stopped, and that no partition has halted. It ends the schedules, and lets every run end.
@@ -224,7 +238,7 @@ func (j *jobWorkload) finishJobs() {
 		for _, job := range j.listJobs() {
 			isRunning := len(job.Run.GetUnfinishedPartitions()) > 0
 			switch {
-			case !isRunning && job.NextDueUnixNanos == 0:
+			case !isRunning && job.NextDueUnixNanos == 0 && len(job.OverduePartitions) == 0:
 				continue
 			case job.IsPaused:
 				j.waitForSuccess(j.createAction(wire.EffectAction_EFFECT_ACTION_RESUME_JOB, job.Key))

@@ -31,6 +31,8 @@ export interface PartitionReport {
   outboxes: Outbox[];
   sends: { blocked_count: number; failed_count?: number };
   blocked_job_run_count?: number;
+  overdue_visit_count?: number;
+  paused_job_count?: number;
   indexes?: { module: string; name: string; phase: string; retired_at?: string; oversized_row_count: number }[];
   expiries?: { module: string; failed_row_count: number }[];
 }

@@ -30,11 +30,13 @@ function listOutboxWarnings(outbox, nowMs) {
 }
 
 /** @param {PartitionReport} partition @param {number} nowMs */
-function listPartitionWarnings({ outboxes, sends, blocked_job_run_count, indexes = [], expiries = [] }, nowMs) {
+function listPartitionWarnings({ outboxes, sends, blocked_job_run_count, overdue_visit_count, paused_job_count, indexes = [], expiries = [] }, nowMs) {
   return [
     ...outboxes.flatMap((outbox) => listOutboxWarnings(outbox, nowMs)),
     (sends.blocked_count > 0 || !!sends.failed_count) && "Some sends have failed or are blocked. 'quorate status' has the details.",
     !!blocked_job_run_count && "A job waits for a version of its module that can run it; see 'quorate jobs list --unfinished'.",
+    !!overdue_visit_count && "The runs of a job have gone on without rows that keep failing; see 'quorate jobs list --unfinished'.",
+    !!paused_job_count && "A job is paused; see 'quorate jobs list --unfinished'.",
     ...indexes.filter((index) => !index.retired_at).flatMap(({ module, name, phase, oversized_row_count }) => [
       oversized_row_count > 0 && `Index ${module}/${name} has rows whose keys exceed a limit. Scans of their ranges fail until they are changed or deleted.`,
       phase !== "ready" && `Index ${module}/${name} is being built. Its scans fail until every partition has it.`,
