@@ -10,7 +10,6 @@ import (
 
 	"github.com/nivara-health/quorate/examples/claims/adjudication"
 	"github.com/nivara-health/quorate/examples/claims/payout"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/sdk"
 	"github.com/nivara-health/quorate/sdk/sdktest"
 )
@@ -59,12 +58,35 @@ func TestTenantsDoNotShareTheClaimIDsOfAMember(t *testing.T) {
 }
 
 func TestTenantCannotTakeTheClaimIDOfACallerWithoutATenant(t *testing.T) {
+	for _, takenID := range []string{"C1", "c1"} {
+		f := newTenantFixture(t)
+		require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim(takenID, 1)))
+		require.Empty(t, f.callForProvider("third", true, "submit_claim", newClaim(takenID, 100)))
+		require.Empty(t, f.callForProvider("third", true, "reverse_claim", newClaim(takenID, 100)))
+		require.Empty(t, f.callForProvider(providerID, false, "submit_claim", newClaim("C1", 100)))
+		require.Equal(t, "duplicate_claim", f.callForProvider(providerID, false, "submit_claim", newClaim("C1", 100)))
+		require.Empty(t, f.callForProvider(providerID, false, "replace_claim", newClaim("C1", 150)))
+		stored := requireResult[adjudication.GetClaimResult](f, "get_claim", adjudication.GetClaimRequest{ClaimID: "C1", MemberID: memberID})
+		require.EqualValues(t, 150, stored.PlanPaidCents)
+		require.Empty(t, f.callForProvider(providerID, false, "reverse_claim", newClaim("C1", 150)))
+	}
+}
+
+func TestServiceCannotRepeatTheClaimOfATenantUnderAnotherProvider(t *testing.T) {
 	f := newTenantFixture(t)
-	require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("C1", 1)))
-	knownbug.ExpectFailure(t, "tenant_squats_ids", func() error {
-		_, err := sdktest.Call[adjudication.Result](f.Harness, "submit_claim", newClaim("C1", 100))
-		return err
-	})
+	for index, tenant := range tenantIDs[1:] { // The second one's claim is shared.
+		require.Empty(t, f.callForProvider(tenant, true, "submit_claim", newClaim("C1", 100+int64(index))))
+		require.Equal(t, "duplicate_claim", f.callForProvider(providerID, false, "submit_claim", newClaim("c1", 100+int64(index))))
+	}
+}
+
+func TestLostPayoutOfATenantBarsItsIDOnlyUntilItsClaimIsStored(t *testing.T) {
+	f := newTenantFixture(t)
+	f.reportLostClaim(t)
+	require.Equal(t, "duplicate_claim", f.callForProvider("second", false, "submit_claim", newClaim("C1", 7)))
+	require.Empty(t, f.callForProvider(providerID, true, "submit_claim", newClaim("C1", 100)))
+	require.Empty(t, f.callForProvider("second", false, "submit_claim", newClaim("C1", 7)))
+	require.Empty(t, f.callForProvider("second", false, "replace_claim", newClaim("C1", 8)))
 }
 
 func TestSharedClaimIDsFollowTheModelThroughExpiry(t *testing.T) {
@@ -90,13 +112,14 @@ func TestSharedClaimIDsFollowTheModelThroughExpiry(t *testing.T) {
 			}
 			request := &modelClaim{
 				id: []string{"C1", "c1", "C10"}[random.IntN(3)], provider: tenantIDs[random.IntN(3)], isTenant: random.IntN(4) > 0,
-				day: floorDay + random.IntN(3), cents: 1 + random.Int64N(99),
+				day: floorDay + random.IntN(3), cents: 1 + random.Int64N(3),
 			}
 			name, expectedCode := []string{"submit_claim", "submit_claim", "replace_claim", "reverse_claim"}[random.IntN(4)], ""
 			index := slices.IndexFunc(claims, func(stored *modelClaim) bool { return stored.id == request.id && stored.provider == request.provider })
 			switch {
 			case name == "submit_claim" && slices.ContainsFunc(claims, func(stored *modelClaim) bool {
-				return strings.EqualFold(stored.id, request.id) && (stored.provider == request.provider || !stored.isTenant || !request.isTenant)
+				isSameService := !stored.isReversed && stored.day == request.day && stored.cents == request.cents
+				return strings.EqualFold(stored.id, request.id) && (stored.provider == request.provider || !stored.isTenant || !request.isTenant && isSameService)
 			}):
 				expectedCode = "duplicate_claim"
 			case name == "submit_claim":
@@ -123,7 +146,7 @@ func TestSharedClaimIDsFollowTheModelThroughExpiry(t *testing.T) {
 
 // The lost claim has paid 100 cents, and its replacement 50. Each order of the steps after the loss must leave the provider with what is payable.
 func TestLostClaimWithASharedIDIsPaidOnce(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newTenantFixture(t)
 		f.DisableReplay()
 		require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("C1", 1)))
@@ -132,7 +155,9 @@ func TestLostClaimWithASharedIDIsPaidOnce(t *testing.T) {
 			require.NoError(t, sdktest.ReportLostPayment(f.Harness, "payout", sdk.LostPayment[payout.Payout]{Key: "K", Payload: lost}))
 		}
 		bankCents, unclaimedCents := int64(150), int64(150)
-		f.SetCaller(sdk.Caller{Subject: "clinic", Tenant: providerID})
+		if seed < 200 {
+			f.SetCaller(sdk.Caller{Subject: "clinic", Tenant: providerID})
+		}
 		callAndPay := func(name string, claim adjudication.SubmitClaimRequest) {
 			if random.IntN(2) == 0 {
 				f.DeliverSends() // They end the reservation, since another provider has the ID.

@@ -1,4 +1,4 @@
-# A provider can take another's claim ID (fixed between tenants)
+# A provider can take another's claim ID
 
 `tenant_squats_ids`. **Found by** a model tester.
 
@@ -22,19 +22,18 @@ It needs none: the payout becomes an overpayment, and what other claims have rec
 **Cost.** A claim of 5 lines without a caller takes 147,235 fuel instead of 144,130, and an instance 4.98 MB instead of 4.46 MB. A tenant's claim with a shared ID has an undeclared read, and so a second attempt across partitions.
 The module needs protocol 4, so the simulator's expiry seeds that begin at protocol 1 deploy it after their upgrade.
 
-**Open** for a claim that a token without a tenant submits after another provider's tenant has used its ID. The requests of that attack equal those of one claim that is sent twice under two providers,
-so no rule can accept the first and refuse the second. Whatever their content, the fourth release's manual makes the second request a
-`duplicate_claim`, "in any letter case and with any provider", and a service may rely on that to correct a provider. So a rule that accepts any such request pays some claim twice, and the attack needs only one that is refused.
-A field in which the service states that the ID is the provider's own would be compatible, but protects no present caller, and the provider's own token already does that.
-A second model looked for a rule in the claims' content or in their order, and built none:
+**A later claim without a tenant.** The requests of that attack have the form of one claim that is sent twice under two providers, so only their content can tell them apart.
+The later claim is now a duplicate only if the tenant's is not reversed, and has its service date and billed total. To bar it, a tenant must know that claim in advance, and stay paid for it.
+A correction of both the provider and the content is paid beside the original unless that is reversed, as it already was between two tenants. `get_claim` without a provider prefers the claim without a tenant, or the service would read the tenant's.
+An unused ID costs what it did: the new reads follow only a used ID or a summary's flag.
 
-| Rule for a tenant's claim and a later one without a tenant | Why not |
+| Rule for a tenant's claim and a later one without a tenant | Result |
 |---|---|
 | A duplicate only if the service dates are equal | The tenant guesses the date, and a correction of both provider and date is paid twice. |
-| Only if date and amounts are equal | It ends the attack, but a correction of the provider and one line is paid twice. |
+| Only if date and amounts are equal | Built. It ends the attack, but a correction of the provider and one line needs a reversal first. |
 | The later claim reverses the tenant's | Nothing is payable twice, but two honest claims that share an ID take one provider's money without a rejection. |
 
 Command IDs stay shared: a UUIDv7 has random bits that another tenant cannot predict, and scoping them would let a retry with another token run twice.
 
 **Tests.** In `examples/claims`: `TestTenantsDoNotShareTheClaimIDsOfAMember`, which was the expected failure, `TestSharedClaimIDsFollowTheModelThroughExpiry` and `TestLostClaimWithASharedIDIsPaidOnce`.
-`TestTenantCannotTakeTheClaimIDOfACallerWithoutATenant` is the expected failure now.
+`TestTenantCannotTakeTheClaimIDOfACallerWithoutATenant` and `TestServiceCannotRepeatTheClaimOfATenantUnderAnotherProvider` cover a later claim without a tenant.

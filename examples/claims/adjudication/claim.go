@@ -34,7 +34,7 @@ func (r *SubmitClaimRequest) GetReference() payout.ClaimReference {
 type GetClaimRequest struct {
 	ClaimID  string `quorate:"1,claim_id"`
 	MemberID string `quorate:"2,member_id"`
-	// ProviderID selects among the claims of tenants that share ClaimID. Without it, the result is the first one.
+	// ProviderID selects among the claims that share ClaimID. Without it, the result is the one that no tenant has submitted, or else the first.
 	ProviderID string `quorate:"3,provider_id,optional"`
 }
 

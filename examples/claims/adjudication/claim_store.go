@@ -1,8 +1,9 @@
 package adjudication
 
-// A member's claim ID is unique among all providers, with one exception: two providers can each use it if both submit
-// it as tenants. Neither can then take the other's IDs. A caller without a tenant acts for any provider, so its claim
-// with another provider may be the same claim, and is a duplicate in either order.
+// A member's claim ID is unique among all providers, except that a tenant cannot take it from another provider. A tenant's claim is
+// repeated by a tenant only under the same provider. A caller without a tenant acts for any provider, so it also repeats that
+// claim under another one, but only with its service date and billed amount, and while it is payable. Any later claim with the
+// ID of such a caller's claim is a duplicate, so each ID has at most one of those.
 //
 // The first claim with an ID has that ID as its key. The others are shared claims, in a table of their own.
 
@@ -18,7 +19,7 @@ import (
 // ClaimStore holds the claims of members.
 type ClaimStore struct {
 	LostClaims
-	// SharedClaims is keyed by FormatSharedKey. Each of its rows has IsFromTenant.
+	// SharedClaims is keyed by FormatSharedKey.
 	SharedClaims *ClaimTable
 }
 
@@ -37,39 +38,63 @@ func FormatSharedKey(claimID, providerID string) string {
 func (s *ClaimStore) ReserveClaimID(ctx *sdk.Context, request *SubmitClaimRequest, cases *eligibility.ClaimIDCases, claim *Claim) bool {
 	claim.IsFromTenant = ctx.GetCaller().Tenant != ""
 	isUnused := reserveUnusedID(ctx, s.claims, request.MemberID, cases, request.ClaimID)
-	if !isUnused && !claim.IsFromTenant {
+	if !isUnused && identifier.HasMatchingVariant(ctx, s.claims, request.MemberID, "", request.ClaimID, cases.HasPaddedID, claim.isDuplicateOf) {
 		return false
 	}
+	// The first claim with an ID can expire before the shared ones, so an unused ID needs these checks too.
 	summary, _ := s.Summary.Get(ctx, request.MemberID)
-	if summary.HasLostClaims && !s.tryTakeLostID(ctx, request, claim) || summary.HasSharedClaims && s.hasSharedDuplicate(ctx, request, claim) {
+	if summary.HasSharedClaims && s.findSharedClaim(ctx, request.MemberID, request.ClaimID, claim.isDuplicateOf) != nil ||
+		summary.HasLostClaims && !s.tryTakeLostID(ctx, request, claim) {
 		return false
 	}
 	if isUnused {
 		return true
-	}
-	isDuplicate := func(stored *Claim) bool { return !stored.IsFromTenant || stored.ProviderID == request.ProviderID }
-	if identifier.HasMatchingVariant(ctx, s.claims, request.MemberID, "", request.ClaimID, cases.HasPaddedID, isDuplicate) {
-		return false
 	}
 	claim.SharedClaimID, summary.HasSharedClaims = request.ClaimID, true
 	s.Summary.Put(ctx, request.MemberID, summary)
 	return true
 }
 
-// hasSharedDuplicate is needed for an unused ID too, since the first claim with an ID can expire before the shared ones.
-func (s *ClaimStore) hasSharedDuplicate(ctx *sdk.Context, request *SubmitClaimRequest, claim *Claim) bool {
-	if claim.IsFromTenant {
-		_, found := s.SharedClaims.Get(ctx, request.MemberID, FormatSharedKey(request.ClaimID, request.ProviderID))
-		return found
+// isDuplicateOf takes a stored claim with the ID of the new claim c.
+func (c *Claim) isDuplicateOf(stored *Claim) bool {
+	if !stored.IsFromTenant || stored.ProviderID == c.ProviderID {
+		return true
 	}
-	prefix := FormatSharedKey(request.ClaimID, "")
-	return len(s.SharedClaims.Scan(ctx, request.MemberID, sdk.Range{Start: prefix, End: prefix + "\x7f", Limit: 1}).Entries) > 0
+	return !c.IsFromTenant && !stored.IsReversed && stored.ServiceEndUnixSeconds == c.ServiceEndUnixSeconds && stored.BilledCents == c.BilledCents
+}
+
+// findSharedClaim returns nil unless isMatch accepts a shared claim with claimID in some letter case.
+func (s *ClaimStore) findSharedClaim(ctx *sdk.Context, memberID, claimID string, isMatch func(*Claim) bool) *Claim {
+	prefix := FormatSharedKey(claimID, "")
+	for start := prefix; start != ""; {
+		page := s.SharedClaims.Scan(ctx, memberID, sdk.Range{Start: start, End: prefix + "\x7f", Limit: claimPageSize})
+		for index := range page.Entries {
+			if stored := &page.Entries[index].Row; isMatch(stored) {
+				return stored
+			}
+		}
+		start = page.NextStart
+	}
+	return nil
+}
+
+// hasTenantClaim reports whether providerID has submitted a stored claim with the ID of request as a tenant.
+func (s *ClaimStore) hasTenantClaim(ctx *sdk.Context, request *SubmitClaimRequest, providerID string) bool {
+	isMatch := func(stored *Claim) bool { return stored.IsFromTenant && stored.ProviderID == providerID }
+	return identifier.HasMatchingVariant(ctx, s.claims, request.MemberID, "", request.ClaimID, false, isMatch) ||
+		s.findSharedClaim(ctx, request.MemberID, request.ClaimID, isMatch) != nil
 }
 
 // LoadClaim returns the shared claim that reference names, or else the first claim with its ID, which may be another provider's.
+// Without a provider, reference names the claim that no tenant has submitted, if there is one.
 func (s *ClaimStore) LoadClaim(ctx *sdk.Context, reference *payout.ClaimReference) (Claim, error) {
 	claim, found := s.claims.Get(ctx, reference.MemberID, reference.ClaimID)
-	if reference.ProviderID != "" && reference.ProviderID != claim.ProviderID {
+	if reference.ProviderID == "" && (!found || claim.IsFromTenant) {
+		isMatch := func(stored *Claim) bool { return !stored.IsFromTenant && stored.SharedClaimID == reference.ClaimID }
+		if shared := s.findSharedClaim(ctx, reference.MemberID, reference.ClaimID, isMatch); shared != nil {
+			return *shared, nil
+		}
+	} else if reference.ProviderID != "" && reference.ProviderID != claim.ProviderID {
 		if key := FormatSharedKey(reference.ClaimID, reference.ProviderID); len(key) <= sdk.MaxKeyBytes {
 			if shared, isShared := s.SharedClaims.Get(ctx, reference.MemberID, key); isShared && shared.SharedClaimID == reference.ClaimID {
 				return shared, nil

@@ -63,15 +63,16 @@ func (l LostClaims) RecordClaim(ctx *sdk.Context, claim payout.ClaimReference) (
 
 // WasPaidToAnotherProvider reports whether request, which replaces stored, is a duplicate of a lost claim.
 // A tenant's claim is none: it has ended that one's reservation, or RecordClaim has.
-func (l LostClaims) WasPaidToAnotherProvider(ctx *sdk.Context, request *SubmitClaimRequest, stored *Claim) bool {
-	summary, _ := l.Summary.Get(ctx, request.MemberID)
-	return summary.HasLostClaims && !stored.IsFromTenant && len(l.listOtherProviders(ctx, request)) > 0
+func (s *ClaimStore) WasPaidToAnotherProvider(ctx *sdk.Context, request *SubmitClaimRequest, stored *Claim) bool {
+	summary, _ := s.Summary.Get(ctx, request.MemberID)
+	return summary.HasLostClaims && !stored.IsFromTenant && len(s.listOtherProviders(ctx, request)) > 0
 }
 
 // listOtherProviders returns those of the lost claims with the ID of request, unless it is the resubmission of one.
-func (l LostClaims) listOtherProviders(ctx *sdk.Context, request *SubmitClaimRequest) []string {
-	if paid, _ := l.providers.Get(ctx, request.MemberID, formatCaselessID(request.ClaimID)); !slices.Contains(paid.ProviderIDs, request.ProviderID) {
-		return paid.ProviderIDs
+// It omits a provider that has the claim as a tenant, since that row shows more than its payout does.
+func (s *ClaimStore) listOtherProviders(ctx *sdk.Context, request *SubmitClaimRequest) []string {
+	if paid, _ := s.providers.Get(ctx, request.MemberID, formatCaselessID(request.ClaimID)); !slices.Contains(paid.ProviderIDs, request.ProviderID) {
+		return slices.DeleteFunc(paid.ProviderIDs, func(providerID string) bool { return s.hasTenantClaim(ctx, request, providerID) })
 	}
 	return nil
 }
@@ -79,12 +80,12 @@ func (l LostClaims) listOtherProviders(ctx *sdk.Context, request *SubmitClaimReq
 // tryTakeLostID reports whether a new claim may have an ID that other providers' lost claims may have. A payout does not show
 // whether a tenant has submitted its claim. So a tenant's claim takes the ID, and makes those payouts ordinary overpayments:
 // each is payable again only if its claim is resubmitted, and is then no duplicate of this one.
-func (l LostClaims) tryTakeLostID(ctx *sdk.Context, request *SubmitClaimRequest, claim *Claim) bool {
-	for _, providerID := range l.listOtherProviders(ctx, request) {
+func (s *ClaimStore) tryTakeLostID(ctx *sdk.Context, request *SubmitClaimRequest, claim *Claim) bool {
+	for _, providerID := range s.listOtherProviders(ctx, request) {
 		if !claim.IsFromTenant {
 			return false
 		}
-		l.release.Send(ctx, payout.ClaimReference{ClaimID: request.ClaimID, MemberID: request.MemberID, ProviderID: providerID})
+		s.release.Send(ctx, payout.ClaimReference{ClaimID: request.ClaimID, MemberID: request.MemberID, ProviderID: providerID})
 	}
 	return true
 }
