@@ -25,7 +25,7 @@ type submitCommand struct {
 	requestFlags
 	ID      commandIDFlag `placeholder:"UUID" help:"Command ID (a UUIDv7) of a single request, to retry it. New by default."`
 	Results string        `placeholder:"FILE" help:"Where the answers to --file go; - is standard output. The default is the name of --file with .results.jsonl appended."`
-	IDLog   string        `name:"id-log" placeholder:"FILE" help:"Where the command IDs of --file are stored, so that another run executes nothing twice. The default is the name of --file with .ids appended."`
+	IDLog   string        `name:"id-log" placeholder:"FILE" help:"Where the command IDs of --file are stored, so that another run executes nothing twice. The default is the name of --file, after following links, with .ids appended."`
 	WithIDs bool          `name:"with-ids" help:"Each line is {\"command_id\": UUID, \"request\": {...}}, so that a pipe can be submitted again safely."`
 	Batch   *bool         `negatable:"" help:"Use batch priority, which is refused first under overload. It is the default for --file."`
 }
@@ -98,8 +98,12 @@ func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client
 	if err != nil {
 		return err
 	}
+	inputPath, statePrefix, err := requestfile.ResolveInput(c.File, c.IDLog != "")
+	if err != nil {
+		return fmt.Errorf("--file: %w", err)
+	}
 	options := requestfile.JobOptions{
-		InputPath: c.File, IDLogPath: cmp.Or(c.IDLog, c.File+".ids"), Output: os.Stdout, Concurrency: c.Concurrency,
+		InputPath: inputPath, IDLogPath: cmp.Or(c.IDLog, statePrefix+requestfile.IDLogSuffix), Output: os.Stdout, Concurrency: c.Concurrency,
 		Target: fmt.Sprintf("cluster=%s module=%s command=%s with_ids=%t", clusterID, c.Module, c.Handler, c.WithIDs),
 		AssignID: func(line []byte) client.CommandID {
 			if !c.WithIDs {
@@ -115,7 +119,7 @@ func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client
 		},
 	}
 	if c.Results != "-" {
-		options.ResultsPath = cmp.Or(c.Results, c.File+".results.jsonl")
+		options.ResultsPath = cmp.Or(c.Results, statePrefix+".results.jsonl")
 	}
 	job, err := requestfile.OpenJob(ctx, options)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -201,7 +202,7 @@ func readLines(input io.Reader) iter.Seq2[numberedLine, error] {
 			return
 		}
 		reader := bufio.NewReaderSize(decoded, MaxLineBytes)
-		for number := 1; ; number++ {
+		for number, isFirst := 1, true; ; number++ {
 			text, err := reader.ReadSlice('\n')
 			line := numberedLine{number: number, text: bytes.Clone(bytes.TrimSpace(text)), isUnterminated: err != nil}
 			for errors.Is(err, bufio.ErrBufferFull) {
@@ -212,6 +213,12 @@ func readLines(input io.Reader) iter.Seq2[numberedLine, error] {
 				yield(line, fmt.Errorf("read line %d: %w", number, err))
 				return
 			}
+			// Otherwise the last element, which has no comma, would run alone.
+			if isFirst && bytes.HasPrefix(line.text, []byte("[")) && !json.Valid(line.text) {
+				yield(line, fmt.Errorf("line %d begins a JSON array, expected one request on each line without brackets or commas", number))
+				return
+			}
+			isFirst = isFirst && len(line.text) == 0
 			if (len(line.text) > 0 || line.err != nil) && !yield(line, nil) || err != nil {
 				return
 			}
