@@ -208,7 +208,13 @@ groups:
         expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          summary: "The certificate of {{ $labels.instance }}, or its authority, expires within 30 days."
+          runbook: docs/operating/runbook.md#certificates-and-tokens
+      - alert: QuorateGatewayCertificateExpiring
+        expr: quorate_certificate_gateway_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.file }} of gateway {{ $labels.gateway }} on {{ $labels.instance }} expires within 30 days."
           runbook: docs/operating/runbook.md#certificates-and-tokens
       - alert: QuorateCertificateReloadFailed
         expr: quorate_certificate_reload_failed == 1

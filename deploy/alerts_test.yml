@@ -16,6 +16,16 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="QuorateGroupWithoutLeader", group="3"}', value: 1}]
 
+  - name: only a gateway's file that expires within 30 days alerts
+    interval: 1m
+    input_series:
+      - {series: 'quorate_certificate_gateway_expiry_timestamp_seconds{instance="n1", file="certificate_file"}', values: 86400x2}
+      - {series: 'quorate_certificate_gateway_expiry_timestamp_seconds{instance="n1", file="authority_file"}', values: 8640000x2}
+    promql_expr_test:
+      - expr: count by (alertname, file) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="QuorateGatewayCertificateExpiring", file="certificate_file"}', value: 1}]
+
   - name: a backup is overdue only under a schedule
     interval: 1m
     input_series:

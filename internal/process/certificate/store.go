@@ -35,6 +35,7 @@ type material struct {
 	nodePEM, authorityPEM []byte
 	certificate           tls.Certificate
 	authorities           *x509.CertPool
+	expiry                time.Time
 	// clientErr is why a client refuses the certificate at the host of the node's URL.
 	clientErr error
 }
@@ -97,6 +98,7 @@ func (s *Store) reload() (isChanged bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("tls.certificate_file %s: %w", s.files.CertificateFile, err)
 	}
+	next.expiry = findExpiry(chain, next.authorities)
 	s.current.Store(next)
 	return true, nil
 }
@@ -158,8 +160,30 @@ func (s *Store) NewPeerConfig(id group.NodeID) *tls.Config {
 	}
 }
 
-// GetExpiry returns when the certificate in use expires.
-func (s *Store) GetExpiry() time.Time { return s.current.Load().certificate.Leaf.NotAfter }
+// GetExpiry returns when the certificate in use, or an authority that it needs, expires.
+func (s *Store) GetExpiry() time.Time { return s.current.Load().expiry }
+
+// findExpiry returns when chain, which begins with its leaf, stops being valid: with the first certificate to expire on its
+// longest-lived path to one of authorities.
+func findExpiry(chain []*x509.Certificate, authorities *x509.CertPool) (expiry time.Time) {
+	options := x509.VerifyOptions{
+		Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	paths, err := chain[0].Verify(options)
+	if err != nil {
+		paths = [][]*x509.Certificate{chain} // It has expired since it was verified.
+	}
+	for _, path := range paths {
+		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expiry) {
+			expiry = first.NotAfter
+		}
+	}
+	return expiry
+}
 
 // HasReloadFailed reports whether the files were invalid when last read.
 func (s *Store) HasReloadFailed() bool { return s.hasReloadFailed.Load() }

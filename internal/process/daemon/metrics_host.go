@@ -26,8 +26,12 @@ func (i *instance) collectHost(emit emitter, host *host, clientServer *server.Se
 		emit("disk_size_bytes", "Size of the data directory's file system.", float64(statistics.Blocks)*float64(statistics.Bsize))
 	}
 	if i.certificates != nil {
-		emit("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(i.certificates.GetExpiry().Unix()))
+		emit("certificate_expiry_timestamp_seconds", "When the node's certificate, or an authority that it needs, expires.", float64(i.certificates.GetExpiry().Unix()))
 		emit("certificate_reload_failed", "1 if the certificate files are invalid, and earlier ones are in use.", convertBool(i.certificates.HasReloadFailed()))
+	}
+	for _, expiry := range i.gatewayClient.ListCertificateExpiries() {
+		emit("certificate_gateway_expiry_timestamp_seconds", "When a gateway's certificate_file, or the last authority of its authority_file, expires.",
+			float64(expiry.Time.Unix()), "gateway", "file", expiry.Gateway, expiry.Field)
 	}
 
 	const refusalHelp = "Requests refused because of their token."

@@ -78,6 +78,8 @@ func TestClientCertificateIsPresentedAndPartOfTheScope(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, server.Certificate().Raw, makeCall(client, newSend(server.URL, "k")).Body)
 	require.NotEqual(t, anonymous.GetScope(&gateway), client.GetScope(&gateway))
+	expiry := server.Certificate().NotAfter
+	require.Equal(t, []httpgateway.CertificateExpiry{{Field: "certificate_file", Time: expiry}, {Field: "authority_file", Time: expiry}}, client.ListCertificateExpiries())
 }
 
 func TestScopeDependsOnURLsAndCredentialsAlone(t *testing.T) {
