@@ -21,6 +21,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
+	"github.com/nivara-health/quorate/internal/library/dialer"
 )
 
 // Defaults of Config.
@@ -120,7 +121,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		config:     config,
 		router:     router{isDirectRoutingDisabled: config.DisableDirectRouting, followerOffset: rand.IntN(1 << 16)},
-		httpClient: &http.Client{Transport: transport},
+		httpClient: &http.Client{Transport: dialer.Pool{Transport: transport}},
 		tlsConfig:  transport.TLSClientConfig.Clone(),
 		slots:      make(slotPool, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
 		nodes:      map[string]*node{},
@@ -182,5 +183,5 @@ func (c *Client) getNode(nodeURL string) *node {
 }
 
 func (c *Client) dialAddress(ctx context.Context, network, address string) (net.Conn, error) {
-	return (&net.Dialer{}).DialContext(ctx, network, cmp.Or(c.config.DialAddresses[address], address))
+	return dialer.DialContext(ctx, network, cmp.Or(c.config.DialAddresses[address], address))
 }

@@ -11,6 +11,8 @@ import (
 	"net/url"
 	"os"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/library/dialer"
 )
 
 // newHTTPTransport returns a transport that trusts the authorities in
@@ -27,7 +29,7 @@ func newHTTPTransport(authorityFile string) (*http.Transport, error) {
 		}
 	}
 	return &http.Transport{
-		MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: attemptTimeout,
+		DialContext: dialer.DialContext, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: attemptTimeout,
 	}, nil
 }
 
@@ -37,7 +39,7 @@ func (f *ClusterFile) NewHTTPClient() (*http.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &http.Client{Transport: transport}, nil
+	return &http.Client{Transport: dialer.Pool{Transport: transport}}, nil
 }
 
 // validateNodeURL keeps the token and request bodies from leaving the machine unencrypted.

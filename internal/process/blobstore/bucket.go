@@ -20,6 +20,8 @@ import (
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/s3blob"
 	"gocloud.dev/gcerrors"
+
+	"github.com/nivara-health/quorate/internal/library/dialer"
 )
 
 const defaultRegion = "us-east-1"
@@ -107,6 +109,22 @@ func (b bucketBackend) Delete(ctx context.Context, name string) error {
 	return nil
 }
 
+// newHTTPClient takes the SDK's transport, which has its proxy and authorities. Like the SDK, it follows only a redirect that keeps the method.
+func newHTTPClient(transport *http.Transport) *http.Client {
+	const maxRedirectCount = 10
+	// The SDK keeps 10 idle connections, so most requests of a wider read-ahead would dial.
+	transport.DialContext, transport.MaxIdleConns, transport.MaxIdleConnsPerHost = dialer.DialContext, maxCallCount, maxCallCount
+	return &http.Client{Transport: dialer.Pool{Transport: transport}, CheckRedirect: func(request *http.Request, via []*http.Request) error {
+		if code := request.Response.StatusCode; code != http.StatusTemporaryRedirect && code != http.StatusPermanentRedirect || len(via) >= maxRedirectCount {
+			return http.ErrUseLastResponse
+		}
+		if request.URL.Host != via[0].URL.Host {
+			request.Header.Del("X-Amz-Security-Token")
+		}
+		return nil
+	}}
+}
+
 // openS3 consults the AWS default credential chain only without static credentials.
 func openS3(ctx context.Context, configuration Config) (*blob.Bucket, error) {
 	location, err := url.Parse(configuration.URL)
@@ -134,11 +152,8 @@ func openS3(ctx context.Context, configuration Config) (*blob.Bucket, error) {
 		if endpoint := location.Query().Get("endpoint"); endpoint != "" {
 			options.BaseEndpoint, options.UsePathStyle = &endpoint, true
 		}
-		// The SDK keeps 10 idle connections, so most requests of a wider read-ahead would dial.
-		if httpClient, isBuildable := options.HTTPClient.(*awshttp.BuildableClient); isBuildable {
-			options.HTTPClient = httpClient.WithTransportOptions(func(transport *http.Transport) {
-				transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxCallCount, maxCallCount
-			})
+		if sdkClient, isBuildable := options.HTTPClient.(*awshttp.BuildableClient); isBuildable {
+			options.HTTPClient = newHTTPClient(sdkClient.GetTransport())
 		}
 		options.HTTPClient = listingValidator{options.HTTPClient}
 		// Every block is authenticated when it is decrypted.

@@ -27,6 +27,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/delay"
+	"github.com/nivara-health/quorate/internal/library/dialer"
 	"github.com/nivara-health/quorate/internal/process/certificate"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/provision"
@@ -200,7 +201,7 @@ func (s *FirstStart) waitForPeerOfNewCluster(ctx context.Context) bool {
 func (s *FirstStart) fetchClusterStatus(ctx context.Context, peer config.Peer) int {
 	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
 	defer cancel()
-	scheme, connections := "http://", &http.Transport{DisableKeepAlives: true}
+	scheme, connections := "http://", &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}
 	if s.Certificates != nil {
 		scheme, connections.TLSClientConfig = "https://", s.Certificates.NewPeerConfig(peer.ID)
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/dialer"
 )
 
 const (
@@ -72,7 +73,8 @@ type Verifier struct {
 func NewVerifier(options Options) *Verifier {
 	options.TenantClaim, options.RolesClaim = cmp.Or(options.TenantClaim, "tenant"), cmp.Or(options.RolesClaim, "roles")
 	// A redirect could lead to a URL that config.ValidateIssuerURL refuses.
-	httpClient := &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	transport := &http.Transport{DialContext: dialer.DialContext, Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	httpClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return &Verifier{options: options, httpClient: httpClient, verified: map[[sha256.Size]byte]*Token{}}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/dialer"
 	"github.com/nivara-health/quorate/internal/process/certificate"
 	"github.com/nivara-health/quorate/internal/process/connlimit"
 )
@@ -49,25 +50,25 @@ type Peers struct {
 func (p Peers) NewClient(maxIdleConnectionsPerNode int) *http.Client {
 	transports := peerTransport{}
 	for _, node := range p.Nodes {
-		id, transport := group.NodeID(node.Id), &http.Transport{MaxIdleConnsPerHost: maxIdleConnectionsPerNode}
+		id, transport := group.NodeID(node.Id), &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: maxIdleConnectionsPerNode}
 		if address := p.DialAddresses[id]; address != "" {
 			transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
-				return (&net.Dialer{}).DialContext(ctx, network, address)
+				return dialer.DialContext(ctx, network, address)
 			}
 		}
 		if p.Certificates != nil {
 			transport.TLSClientConfig = p.Certificates.NewPeerConfig(id)
 		}
-		transports[config.Peer{URL: node.Url}.GetAddress()] = transport
+		transports[config.Peer{URL: node.Url}.GetAddress()] = dialer.Pool{Transport: transport}
 	}
 	return &http.Client{Transport: transports}
 }
 
 // peerTransport dials each node as the replicas' transport does. Its keys are the hosts and ports of their URLs.
-type peerTransport map[string]*http.Transport
+type peerTransport map[string]dialer.Pool
 
 func (t peerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if transport := t[request.URL.Host]; transport != nil {
+	if transport := t[request.URL.Host]; transport.Transport != nil {
 		return transport.RoundTrip(request)
 	}
 	return nil, fmt.Errorf("no node had the address %s when the client was created", request.URL.Host)

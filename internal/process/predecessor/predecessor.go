@@ -14,6 +14,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/dialer"
 	"github.com/nivara-health/quorate/internal/process/certificate"
 )
 
@@ -22,7 +23,7 @@ const probeTimeout = 3 * time.Second
 
 func newHTTPClient() *http.Client {
 	return &http.Client{
-		Transport:     &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}},
+		Transport:     &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }

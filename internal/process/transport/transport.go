@@ -20,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/library/dialer"
 	"github.com/nivara-health/quorate/internal/process/connlimit"
 )
 
@@ -112,7 +113,7 @@ type peer struct {
 func New(config Config) *Transport {
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return (&net.Dialer{}).DialContext(ctx, "tcp", address)
+			return dialer.DialContext(ctx, "tcp", address)
 		}
 	}
 	t := &Transport{config: config, processID: rand.Text()}

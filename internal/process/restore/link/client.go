@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/library/dialer"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
@@ -34,7 +35,7 @@ type Client struct {
 
 // NewClient returns a Client of the worker at address, which is a host and a port. It uses only the keys of backups.
 func NewClient(address string, backups *blobstore.Store) *Client {
-	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleConnCount, DisableCompression: true}
+	transport := dialer.Pool{Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: maxIdleConnCount, DisableCompression: true}}
 	return &Client{url: "http://" + address + stepPath, keys: backups, httpClient: &http.Client{
 		Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}

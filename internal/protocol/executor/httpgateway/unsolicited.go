@@ -11,6 +11,7 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/nivara-health/quorate/internal/library/dialer"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
@@ -24,7 +25,7 @@ type pollableSocket struct {
 }
 
 func dialSocket(ctx context.Context, address string) (*pollableSocket, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
