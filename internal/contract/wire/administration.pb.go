@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Credential describes one bearer token. Only expires_unix_nanos and revoked
+// Credential describes one bearer token. Only expires_unix_nanos, revoked and revocation_unix_nanos
 // change, and only towards refusing the token.
 type Credential struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -35,8 +35,10 @@ type Credential struct {
 	// 0 if the token does not expire.
 	ExpiresUnixNanos int64 `protobuf:"varint,6,opt,name=expires_unix_nanos,json=expiresUnixNanos,proto3" json:"expires_unix_nanos,omitempty"`
 	Revoked          bool  `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From protocol 6: the time of a revocation that holds the token's deferred work, or 0.
+	RevocationUnixNanos int64 `protobuf:"varint,8,opt,name=revocation_unix_nanos,json=revocationUnixNanos,proto3" json:"revocation_unix_nanos,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Credential) Reset() {
@@ -116,6 +118,13 @@ func (x *Credential) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *Credential) GetRevocationUnixNanos() int64 {
+	if x != nil {
+		return x.RevocationUnixNanos
+	}
+	return 0
 }
 
 type CredentialSet struct {
@@ -670,7 +679,7 @@ var File_internal_contract_wire_administration_proto protoreflect.FileDescriptor
 const file_internal_contract_wire_administration_proto_rawDesc = "" +
 	"\n" +
 	"+internal/contract/wire/administration.proto\x12\n" +
-	"quorate.v1\"\xe5\x01\n" +
+	"quorate.v1\"\x99\x02\n" +
 	"\n" +
 	"Credential\x12\x1d\n" +
 	"\n" +
@@ -680,7 +689,8 @@ const file_internal_contract_wire_administration_proto_rawDesc = "" +
 	"\amodules\x18\x04 \x03(\tR\amodules\x12,\n" +
 	"\x12created_unix_nanos\x18\x05 \x01(\x03R\x10createdUnixNanos\x12,\n" +
 	"\x12expires_unix_nanos\x18\x06 \x01(\x03R\x10expiresUnixNanos\x12\x18\n" +
-	"\arevoked\x18\a \x01(\bR\arevoked\"\x8f\x01\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\x122\n" +
+	"\x15revocation_unix_nanos\x18\b \x01(\x03R\x13revocationUnixNanos\"\x8f\x01\n" +
 	"\rCredentialSet\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
 	"\vcredentials\x18\x02 \x03(\v2\x16.quorate.v1.CredentialR\vcredentials\x12\x1d\n" +

@@ -29,6 +29,7 @@ func (m *Credential) CloneVT() *Credential {
 	r.CreatedUnixNanos = m.CreatedUnixNanos
 	r.ExpiresUnixNanos = m.ExpiresUnixNanos
 	r.Revoked = m.Revoked
+	r.RevocationUnixNanos = m.RevocationUnixNanos
 	if rhs := m.TokenHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -316,6 +317,11 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RevocationUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationUnixNanos))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Revoked {
 		i--
@@ -913,6 +919,9 @@ func (m *Credential) SizeVT() (n int) {
 	if m.Revoked {
 		n += 2
 	}
+	if m.RevocationUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationUnixNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1361,6 +1370,25 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationUnixNanos", wireType)
+			}
+			m.RevocationUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2776,6 +2804,25 @@ func (m *Credential) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationUnixNanos", wireType)
+			}
+			m.RevocationUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -286,6 +286,9 @@ const (
 	EffectAction_EFFECT_ACTION_ANNOUNCE EffectAction = 120
 	// Gives an operator an event that no module can take. It has no leaf and no dedup record. From protocol 5.
 	EffectAction_EFFECT_ACTION_ESCALATE_EVENT EffectAction = 121
+	// The key of these is a result of FormatCallerKey. A leader's own hold has no operation_id, no leaf and no dedup record. From protocol 6.
+	EffectAction_EFFECT_ACTION_HOLD_CALLER    EffectAction = 140
+	EffectAction_EFFECT_ACTION_RELEASE_CALLER EffectAction = 141
 )
 
 // Enum value maps for EffectAction.
@@ -312,6 +315,8 @@ var (
 		113: "EFFECT_ACTION_CANCEL_JOB_RUN",
 		120: "EFFECT_ACTION_ANNOUNCE",
 		121: "EFFECT_ACTION_ESCALATE_EVENT",
+		140: "EFFECT_ACTION_HOLD_CALLER",
+		141: "EFFECT_ACTION_RELEASE_CALLER",
 	}
 	EffectAction_value = map[string]int32{
 		"EFFECT_ACTION_UNSPECIFIED":        0,
@@ -335,6 +340,8 @@ var (
 		"EFFECT_ACTION_CANCEL_JOB_RUN":     113,
 		"EFFECT_ACTION_ANNOUNCE":           120,
 		"EFFECT_ACTION_ESCALATE_EVENT":     121,
+		"EFFECT_ACTION_HOLD_CALLER":        140,
+		"EFFECT_ACTION_RELEASE_CALLER":     141,
 	}
 )
 
@@ -1564,8 +1571,10 @@ type EffectOperation struct {
 	IsRepeatedEvent bool `protobuf:"varint,52,opt,name=is_repeated_event,json=isRepeatedEvent,proto3" json:"is_repeated_event,omitempty"`
 	// For a resume, from protocol 5: the gateways of the receiving node's config and modules, which the leader's config may lack.
 	KnownGateways []string `protobuf:"bytes,53,rep,name=known_gateways,json=knownGateways,proto3" json:"known_gateways,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For the hold or release of a caller: the greatest Credential.revocation_unix_nanos of its tokens.
+	RevocationUnixNanos int64 `protobuf:"varint,140,opt,name=revocation_unix_nanos,json=revocationUnixNanos,proto3" json:"revocation_unix_nanos,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *EffectOperation) Reset() {
@@ -1694,6 +1703,13 @@ func (x *EffectOperation) GetKnownGateways() []string {
 		return x.KnownGateways
 	}
 	return nil
+}
+
+func (x *EffectOperation) GetRevocationUnixNanos() int64 {
+	if x != nil {
+		return x.RevocationUnixNanos
+	}
+	return 0
 }
 
 type ListEffectsRequest struct {
@@ -1973,7 +1989,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\tkey_scope\x18\x02 \x01(\x06R\bkeyScope\x12)\n" +
 	"\x10foreign_sequence\x18\x03 \x01(\x04R\x0fforeignSequence\x12.\n" +
 	"\x13key_retention_nanos\x18\x04 \x01(\x03R\x11keyRetentionNanos\x122\n" +
-	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\xb9\x04\n" +
+	"\x15request_timeout_nanos\x18\x05 \x01(\x03R\x13requestTimeoutNanos\"\xee\x04\n" +
 	"\x0fEffectOperation\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.quorate.v1.EffectActionR\x06action\x12\x18\n" +
@@ -1988,7 +2004,8 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x11announced_outcome\x182 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\x10announcedOutcome\x122\n" +
 	"\x15pauses_later_gateways\x183 \x01(\bR\x13pausesLaterGateways\x12*\n" +
 	"\x11is_repeated_event\x184 \x01(\bR\x0fisRepeatedEvent\x12%\n" +
-	"\x0eknown_gateways\x185 \x03(\tR\rknownGateways\"\xfa\x01\n" +
+	"\x0eknown_gateways\x185 \x03(\tR\rknownGateways\x123\n" +
+	"\x15revocation_unix_nanos\x18\x8c\x01 \x01(\x03R\x13revocationUnixNanos\"\xfa\x01\n" +
 	"\x12ListEffectsRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12%\n" +
@@ -2033,7 +2050,7 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_ACCEPTED\x10\x04\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_RETURNED\x10\x05\x12\x18\n" +
-	"\x14EFFECT_OUTCOME_FINAL\x10\x06*\x97\x05\n" +
+	"\x14EFFECT_OUTCOME_FINAL\x10\x06*\xda\x05\n" +
 	"\fEffectAction\x12\x1d\n" +
 	"\x19EFFECT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EFFECT_ACTION_PAUSE\x10\x01\x12\x18\n" +
@@ -2055,7 +2072,9 @@ const file_internal_contract_wire_effect_proto_rawDesc = "" +
 	"\x18EFFECT_ACTION_CANCEL_JOB\x10p\x12 \n" +
 	"\x1cEFFECT_ACTION_CANCEL_JOB_RUN\x10q\x12\x1a\n" +
 	"\x16EFFECT_ACTION_ANNOUNCE\x10x\x12 \n" +
-	"\x1cEFFECT_ACTION_ESCALATE_EVENT\x10yB9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
+	"\x1cEFFECT_ACTION_ESCALATE_EVENT\x10y\x12\x1e\n" +
+	"\x19EFFECT_ACTION_HOLD_CALLER\x10\x8c\x01\x12!\n" +
+	"\x1cEFFECT_ACTION_RELEASE_CALLER\x10\x8d\x01B9Z7github.com/nivara-health/quorate/internal/contract/wireb\x06proto3"
 
 var (
 	file_internal_contract_wire_effect_proto_rawDescOnce sync.Once

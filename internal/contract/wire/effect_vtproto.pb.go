@@ -330,6 +330,7 @@ func (m *EffectOperation) CloneVT() *EffectOperation {
 	r.AnnouncedOutcome = m.AnnouncedOutcome
 	r.PausesLaterGateways = m.PausesLaterGateways
 	r.IsRepeatedEvent = m.IsRepeatedEvent
+	r.RevocationUnixNanos = m.RevocationUnixNanos
 	if rhs := m.OperationId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1452,6 +1453,13 @@ func (m *EffectOperation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevocationUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationUnixNanos))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.KnownGateways) > 0 {
 		for iNdEx := len(m.KnownGateways) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.KnownGateways[iNdEx])
@@ -2224,6 +2232,9 @@ func (m *EffectOperation) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RevocationUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5551,6 +5562,25 @@ func (m *EffectOperation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KnownGateways = append(m.KnownGateways, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationUnixNanos", wireType)
+			}
+			m.RevocationUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9287,6 +9317,25 @@ func (m *EffectOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KnownGateways = append(m.KnownGateways, stringValue)
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationUnixNanos", wireType)
+			}
+			m.RevocationUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

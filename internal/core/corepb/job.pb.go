@@ -146,9 +146,11 @@ type JobSpecification struct {
 	// Identifies the definition of declaration.index, to which the key bounds belong.
 	IndexId uint64 `protobuf:"fixed64,4,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
 	// The wire.Caller that the visits and the completion inherit.
-	Caller        []byte `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Caller []byte `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	// From protocol 6: the result of sendqueue.GetOriginTime for the start.
+	OriginUnixNanos int64 `protobuf:"varint,6,opt,name=origin_unix_nanos,json=originUnixNanos,proto3" json:"origin_unix_nanos,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JobSpecification) Reset() {
@@ -214,6 +216,13 @@ func (x *JobSpecification) GetCaller() []byte {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *JobSpecification) GetOriginUnixNanos() int64 {
+	if x != nil {
+		return x.OriginUnixNanos
+	}
+	return 0
 }
 
 // JobRecord is stored on the owner.
@@ -1144,13 +1153,14 @@ const file_internal_core_corepb_job_proto_rawDesc = "" +
 	"JobControl\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x127\n" +
 	"\x05start\x18\x02 \x01(\v2!.quorate.core.v1.JobSpecificationR\x05start\x12'\n" +
-	"\x0fis_cancellation\x18\x03 \x01(\bR\x0eisCancellation\"\xd9\x01\n" +
+	"\x0fis_cancellation\x18\x03 \x01(\bR\x0eisCancellation\"\x85\x02\n" +
 	"\x10JobSpecification\x127\n" +
 	"\aoptions\x18\x01 \x01(\v2\x1d.quorate.v1.JobControlRequestR\aoptions\x12<\n" +
 	"\vdeclaration\x18\x02 \x01(\v2\x1a.quorate.v1.JobDeclarationR\vdeclaration\x12\x1b\n" +
 	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\x12\x19\n" +
 	"\bindex_id\x18\x04 \x01(\x06R\aindexId\x12\x16\n" +
-	"\x06caller\x18\x05 \x01(\fR\x06caller\"\xa8\x03\n" +
+	"\x06caller\x18\x05 \x01(\fR\x06caller\x12*\n" +
+	"\x11origin_unix_nanos\x18\x06 \x01(\x03R\x0foriginUnixNanos\"\xa8\x03\n" +
 	"\tJobRecord\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.quorate.v1.JobStatusR\x06status\x12G\n" +
 	"\rspecification\x18\x02 \x01(\v2!.quorate.core.v1.JobSpecificationR\rspecification\x12<\n" +

@@ -47,6 +47,7 @@ func (m *JobSpecification) CloneVT() *JobSpecification {
 	}
 	r := new(JobSpecification)
 	r.IndexId = m.IndexId
+	r.OriginUnixNanos = m.OriginUnixNanos
 	if rhs := m.Options; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *wirepb.JobControlRequest
@@ -495,6 +496,11 @@ func (m *JobSpecification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OriginUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginUnixNanos))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Caller) > 0 {
 		i -= len(m.Caller)
@@ -1502,6 +1508,9 @@ func (m *JobSpecification) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OriginUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginUnixNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2207,6 +2216,25 @@ func (m *JobSpecification) UnmarshalVT(dAtA []byte) error {
 				m.Caller = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginUnixNanos", wireType)
+			}
+			m.OriginUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4745,6 +4773,25 @@ func (m *JobSpecification) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Caller = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginUnixNanos", wireType)
+			}
+			m.OriginUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,6 +46,11 @@ var operatorDecisions = map[wire.EffectAction]OperatorDecision{
 	wire.EffectAction_EFFECT_ACTION_RESUME_JOB: {
 		IsStable: true, Remedy: "this job may be paused again; repeat 'quorate jobs resume' if it must run, and then acknowledge this",
 	},
+	wire.EffectAction_EFFECT_ACTION_HOLD_CALLER: {
+		IsStable: true, Remedy: "this caller's timers, sends and jobs can run again; run 'quorate token hold' if they must not, and then acknowledge this",
+	},
+	// After its loss, the status and an alert show the held work again.
+	wire.EffectAction_EFFECT_ACTION_RELEASE_CALLER: {IsStable: true},
 	// No look-up would repeat what this event has stated.
 	wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT: {
 		IsStable: true, Remedy: "an event about this key has reached no module; check the gateway's records, " +
