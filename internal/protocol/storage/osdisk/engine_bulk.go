@@ -9,16 +9,17 @@ import (
 )
 
 const (
-	blocksPerBulkTable = 64
-	// bulkWriterCount tables fit into an engine's queued blocks, so about as many are written at a time.
-	bulkWriterCount = 2
+	// blocksPerBulkTable gives 128 MiB of rows, and about 54 MB on disk: the size that compactions give the tables of a large state.
+	blocksPerBulkTable = 512
+	// Reading is twice as fast as writing, so two tables are written at a time if an engine may queue half of one.
+	maxQueuedBulkBlocks = blocksPerBulkTable / 2
 )
 
 func newBulkBlockSlots() chan struct{} {
 	if runtime.GOMAXPROCS(0) < minParallelProcessors {
 		return make(chan struct{}, 1)
 	}
-	return make(chan struct{}, bulkWriterCount*blocksPerBulkTable)
+	return make(chan struct{}, maxQueuedBulkBlocks)
 }
 
 // NewBulkBatch writes tables in the format of the last level, where Pebble puts those that overlap
