@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -61,8 +62,8 @@ type Node struct {
 	// RowFaultDirectory holds files that make a replica corrupt or drop rows. It is empty
 	// by default; set it only in fault tests (journal/divergence.md).
 	RowFaultDirectory string `json:"row_fault_directory,omitempty"`
-	// CacheScale multiplies the read cache, the key filters and the block cache; 0 selects 1, which keeps a node within
-	// 2 GiB. Raise it when the rows in use outgrow the cache: see journal/large-state.md.
+	// CacheScale sets the node's memory budget: 2 GiB for 1, and 1,056 MiB more for
+	// each further step. With 0 it follows from the machine: see memorybudget.SelectCacheScale.
 	CacheScale int `json:"cache_scale,omitempty"`
 	// LogBytes is the size above which the node's Raft log is compacted; 0 selects 512 MiB.
 	LogBytes int     `json:"log_bytes,omitempty"`
@@ -184,5 +185,18 @@ func (p Peer) GetAddress() string {
 	return parsed.Host
 }
 
-// GetCacheScale returns CacheScale, or its default.
-func (n *Node) GetCacheScale() int { return max(n.CacheScale, 1) }
+// CountNodesOnHost returns how many of the cluster's nodes have the host of this node's URL, itself included.
+// isLoopback means a machine for development, which may also run other clusters.
+func (n *Node) CountNodesOnHost() (nodeCount int, isLoopback bool) {
+	getHost := func(p Peer) string {
+		host, _, _ := net.SplitHostPort(p.GetAddress()) // The URL is validated.
+		return host
+	}
+	own, _ := n.Cluster.GetPeer(n.ID)
+	for _, peer := range n.Cluster.Nodes {
+		if getHost(peer) == getHost(own) {
+			nodeCount++
+		}
+	}
+	return max(nodeCount, 1), isLoopbackHost(getHost(own))
+}

@@ -59,6 +59,7 @@ func Run(ctx context.Context, options Options) error {
 			"or pass --allow-fault-injection on a test cluster", options.ConfigPath, strings.Join(fieldNames, " and "))
 	}
 	logger := cmp.Or(options.Logger, slog.Default()).With("node", nodeConfig.ID.String())
+	nodeConfig.CacheScale = memorybudget.SelectCacheScale(nodeConfig, logger)
 	heapContext, stopHeapTuning := context.WithCancel(ctx)
 	defer stopHeapTuning()
 	if !memorybudget.IsCollectorTuned() {
@@ -66,7 +67,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	yield.Enable()
 	if nodeConfig.UseHugePages {
-		startHugeHeap(heapContext, func() bool { return memorybudget.HasSpareMemory(nodeConfig.GetCacheScale()) })
+		startHugeHeap(heapContext, func() bool { return memorybudget.HasSpareMemory(nodeConfig.CacheScale) })
 	}
 	certificates, err := loadCertificates(nodeConfig)
 	if err != nil {
@@ -78,7 +79,7 @@ func Run(ctx context.Context, options Options) error {
 		go certificates.Watch(watchContext, logger)
 	}
 	disk, err := osdisk.Open(nodeConfig.DataDirectory, osdisk.Options{
-		Logger: logger, BlockCacheBytes: int64(nodeConfig.GetCacheScale()) * osdisk.DefaultBlockCacheBytes,
+		Logger: logger, BlockCacheBytes: int64(min(nodeConfig.CacheScale, storage.MaxRecentScale)) * osdisk.DefaultBlockCacheBytes,
 	})
 	if err != nil {
 		return err

@@ -138,7 +138,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 	i.runtime, i.entryMemory = systemloop.NewAligned(health.TickPeriod), storage.NewEntryMemory()
 	// The store opens first: while it verifies its data, peers are refused at once instead of timing out.
 	if i.store, err = storage.Open(storage.Options{
-		Limits: storage.Limits{LogBytes: i.config.LogBytes}.ScaleCaches(i.config.GetCacheScale()),
+		Limits: storage.Limits{LogBytes: i.config.LogBytes}.ScaleCaches(i.config.CacheScale),
 		Disk:   i.disk, Runtime: i.runtime, Logger: i.logger,
 		OnFault: i.reportFault, RestartMarker: i.restartMarker, EntryMemory: i.entryMemory,
 		MapSpillFile: func(byteCount int) ([]byte, func(), error) {
@@ -148,7 +148,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 		i.runtime.Stop()
 		return err
 	}
-	defer memorybudget.StartEnforcement(i.store, i.config.GetCacheScale())()
+	defer memorybudget.StartEnforcement(i.store, i.config.CacheScale)()
 	i.loader = sandbox.NewLoader(sandbox.Options{
 		CacheDirectory: cmp.Or(i.config.CacheDirectory, filepath.Join(i.config.DataDirectory, "cache")), Logger: i.logger,
 		WriteHandlerLog: i.writeHandlerLog, CompilerArguments: i.compilerArguments,

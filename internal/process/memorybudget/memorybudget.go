@@ -1,7 +1,7 @@
 // Package memorybudget keeps a process that has a store within one budget.
 //
 // Each use of memory has a bound for the node, but the bounds add up to more than a node's budget, since they are rarely reached
-// together. When they are, the two uses that no answer depends on give way: first the collector's garbage, and then the row cache.
+// together. When they are, the two uses that no answer depends on give way: first the collector's garbage, and then the caches.
 package memorybudget
 
 import (
@@ -30,17 +30,17 @@ const (
 
 // memoryUsage is a sample of the process.
 type memoryUsage struct {
-	// rowBytes is a part of liveBytes. runtimeBytes counts stacks, metadata and fragmentation, and
+	// cacheBytes is a part of liveBytes. runtimeBytes counts stacks, metadata and fragmentation, and
 	// foreignBytes the resident memory outside the Go runtime: Pebble's caches, and the instances of modules.
-	liveBytes, rowBytes, runtimeBytes, foreignBytes int64
+	liveBytes, cacheBytes, runtimeBytes, foreignBytes int64
 }
 
-// divideBudget returns the runtime's memory limit, and the memory that remains for rows. The
+// divideBudget returns the runtime's memory limit, and the memory that remains for the caches. The
 // limit stays above the live heap, where the collector would otherwise run without pause.
-func (u memoryUsage) divideBudget(budgetBytes int64) (runtimeLimitBytes, rowLimitBytes int64) {
+func (u memoryUsage) divideBudget(budgetBytes int64) (runtimeLimitBytes, cacheLimitBytes int64) {
 	availableBytes := budgetBytes - budgetMarginBytes - u.foreignBytes
 	requiredBytes := u.runtimeBytes + u.liveBytes + max(minGarbageBytes, u.liveBytes/12)
-	return max(availableBytes, requiredBytes), u.rowBytes + availableBytes - requiredBytes
+	return max(availableBytes, requiredBytes), u.cacheBytes + availableBytes - requiredBytes
 }
 
 func sampleMemory(store *storage.Store) memoryUsage {
@@ -52,7 +52,7 @@ func sampleMemory(store *storage.Store) memoryUsage {
 	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	mappedBytes := getBytes(1) - getBytes(2)
 	return memoryUsage{
-		liveBytes: getBytes(0), rowBytes: store.GetRowBytes(), runtimeBytes: mappedBytes - getBytes(3) - getBytes(4),
+		liveBytes: getBytes(0), cacheBytes: store.GetCacheBytes(), runtimeBytes: mappedBytes - getBytes(3) - getBytes(4),
 		foreignBytes: max(readAnonymousBytes()-mappedBytes, 0),
 	}
 }
@@ -67,7 +67,7 @@ func readAnonymousBytes() int64 {
 	return (residentPages - filePages) * int64(os.Getpagesize())
 }
 
-// StartEnforcement sets the runtime's memory limit and the size of the row cache of store, until stop. It does nothing if IsCollectorTuned.
+// StartEnforcement sets the runtime's memory limit and the size of the caches of store, until stop. It does nothing if IsCollectorTuned.
 func StartEnforcement(store *storage.Store, cacheScale int) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -82,16 +82,16 @@ func StartEnforcement(store *storage.Store, cacheScale int) (stop func()) {
 
 func enforceBudget(ctx context.Context, store *storage.Store, cacheScale int) {
 	const minChangeBytes = 16 << 20 // A change of the limit stops the world.
-	budgetBytes, currentLimitBytes := getBudgetBytes(cacheScale), int64(0)
+	currentLimitBytes := int64(0)
 	defer debug.SetMemoryLimit(math.MaxInt64)
 	var usage memoryUsage
 	for ticks := time.Tick(sampleInterval); ; {
 		previous := usage
 		if usage = sampleMemory(store); usage.liveBytes == previous.liveBytes {
-			usage.rowBytes = previous.rowBytes // Only a collection measures the live heap.
+			usage.cacheBytes = previous.cacheBytes // Only a collection measures the live heap.
 		}
-		runtimeLimitBytes, rowLimitBytes := usage.divideBudget(budgetBytes)
-		if store.LimitRowCache(rowLimitBytes); max(runtimeLimitBytes-currentLimitBytes, currentLimitBytes-runtimeLimitBytes) >= minChangeBytes {
+		runtimeLimitBytes, cacheLimitBytes := usage.divideBudget(getAffordableBytes(cacheScale))
+		if store.LimitCaches(cacheLimitBytes); max(runtimeLimitBytes-currentLimitBytes, currentLimitBytes-runtimeLimitBytes) >= minChangeBytes {
 			debug.SetMemoryLimit(runtimeLimitBytes)
 			currentLimitBytes = runtimeLimitBytes
 		}
@@ -109,7 +109,7 @@ func getBudgetBytes(cacheScale int) int64 {
 
 // HasSpareMemory reports whether the process may make further pages resident that it does not need yet.
 func HasSpareMemory(cacheScale int) bool {
-	return IsCollectorTuned() || readAnonymousBytes() < getBudgetBytes(cacheScale)-budgetMarginBytes
+	return IsCollectorTuned() || readAnonymousBytes() < getAffordableBytes(cacheScale)-budgetMarginBytes
 }
 
 // IsCollectorTuned reports whether the operator has set GOGC or GOMEMLIMIT.

@@ -14,17 +14,17 @@ import (
 )
 
 func TestGarbageGivesWayBeforeTheRowCache(t *testing.T) {
-	usage := memoryUsage{liveBytes: 1100 << 20, rowBytes: 768 << 20, runtimeBytes: 100 << 20, foreignBytes: 200 << 20}
-	runtimeLimitBytes, rowLimitBytes := usage.divideBudget(baseBudgetBytes)
+	usage := memoryUsage{liveBytes: 1100 << 20, cacheBytes: 768 << 20, runtimeBytes: 100 << 20, foreignBytes: 200 << 20}
+	runtimeLimitBytes, cacheLimitBytes := usage.divideBudget(baseBudgetBytes)
 	require.EqualValues(t, baseBudgetBytes-budgetMarginBytes, runtimeLimitBytes+usage.foreignBytes)
-	require.Greater(t, rowLimitBytes, usage.rowBytes)
+	require.Greater(t, cacheLimitBytes, usage.cacheBytes)
 
 	usage.liveBytes += 300 << 20
-	runtimeLimitBytes, rowLimitBytes = usage.divideBudget(baseBudgetBytes)
+	runtimeLimitBytes, cacheLimitBytes = usage.divideBudget(baseBudgetBytes)
 	require.Equal(t, usage.liveBytes+usage.runtimeBytes+minGarbageBytes, runtimeLimitBytes)
-	require.Less(t, rowLimitBytes, usage.rowBytes)
+	require.Less(t, cacheLimitBytes, usage.cacheBytes)
 
-	usage.liveBytes, usage.rowBytes = usage.liveBytes-usage.rowBytes+rowLimitBytes, rowLimitBytes
+	usage.liveBytes, usage.cacheBytes = usage.liveBytes-usage.cacheBytes+cacheLimitBytes, cacheLimitBytes
 	runtimeLimitBytes, _ = usage.divideBudget(baseBudgetBytes)
 	require.EqualValues(t, baseBudgetBytes-budgetMarginBytes, runtimeLimitBytes+usage.foreignBytes, "after the evictions")
 }

@@ -119,12 +119,18 @@ func (c *changeCollector) MayHaveRow(key []byte, isInserted bool) bool {
 	return !isInserted || c.checkpoint.filter.mayContainKey(c.engineKey)
 }
 
-// ReadRow implements rowtable.EngineReader.
-func (c *changeCollector) ReadRow(key []byte) []byte {
-	c.engineKey = c.prefix.encodeKey(c.engineKey, key)
-	value, err := c.store.engine.Get(c.engineKey)
-	c.noteError(err)
-	return value
+// BeginReads implements rowtable.EngineReader.
+func (c *changeCollector) BeginReads(keys [][]byte) (finishRead func(index int) []byte) {
+	engineKeys := make([][]byte, len(keys))
+	for index, key := range keys {
+		engineKeys[index] = c.prefix.encodeKey(make([]byte, statePrefixBytes+len(key)), key)
+	}
+	reads := c.store.engine.BeginReads(engineKeys)
+	return func(index int) []byte {
+		value, err := reads.FinishRead(index)
+		c.noteError(err)
+		return value
+	}
 }
 
 // followsLastLedgerKey takes the key of c.engineKey. No filter has the ledger, whose keys mostly ascend.

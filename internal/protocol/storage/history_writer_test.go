@@ -19,17 +19,23 @@ func getLiveHeapBytes() int {
 	return int(statistics.HeapAlloc)
 }
 
-// heapSamplingEngine measures the live heap at every 64th Get.
+// heapSamplingEngine measures the live heap at every 64th read of a checkpoint.
 type heapSamplingEngine struct {
 	disk.Engine
+	reads               disk.Reads
 	getCount, peakBytes int
 }
 
-func (e *heapSamplingEngine) Get(key []byte) ([]byte, error) {
+func (e *heapSamplingEngine) BeginReads(keys [][]byte) disk.Reads {
+	e.reads = e.Engine.BeginReads(keys)
+	return e
+}
+
+func (e *heapSamplingEngine) FinishRead(index int) ([]byte, error) {
 	if e.getCount++; e.getCount%64 == 0 {
 		e.peakBytes = max(e.peakBytes, getLiveHeapBytes())
 	}
-	return e.Engine.Get(key)
+	return e.reads.FinishRead(index)
 }
 
 const largeRowCount, largeRowBytes = 512, 128 << 10

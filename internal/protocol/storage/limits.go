@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/segment"
 )
 
@@ -27,6 +28,8 @@ type Limits struct {
 	FlushInterval time.Duration
 	// ReadCacheBytes is the node's budget for the rows in memory. New rows may exceed it until their checkpoint.
 	ReadCacheBytes int
+	// IndexBytes is that for the filters and indexes of the engine's tables. They may also use a part of ReadCacheBytes: see divideCaches.
+	IndexBytes int
 	// FilterBytes is the node's budget for the filters of its recent keys. They exceed it if idle groups become busy after others.
 	FilterBytes int
 	// MinParallelReadCount is how many uncached rows an entry must declare for the read loop to help with them.
@@ -88,6 +91,7 @@ func (l Limits) applyDefaults() Limits {
 		DirtyInterval:   cmp.Or(l.DirtyInterval, 10*time.Second),
 		FlushInterval:   cmp.Or(l.FlushInterval, 5*time.Second),
 		ReadCacheBytes:  cmp.Or(l.ReadCacheBytes, 768<<20),
+		IndexBytes:      cmp.Or(l.IndexBytes, disk.DefaultIndexBytes),
 		FilterBytes:     cmp.Or(l.FilterBytes, 64<<20),
 
 		RelocationStepBytes:  cmp.Or(l.RelocationStepBytes, 4<<20),
@@ -109,9 +113,13 @@ func (l Limits) applyDefaults() Limits {
 // getRetainedEntryCount returns the number of entries at which a file of a retained log ends.
 func (l Limits) getRetainedEntryCount() int { return l.RetainedFileBytes / 256 }
 
-// ScaleCaches returns l with factor times its budgets for the read cache and the key filters.
+// MaxRecentScale bounds the factor of the caches that fill with any traffic, whether or not the state needs them.
+const MaxRecentScale = 4
+
+// ScaleCaches returns l with factor times its budgets for rows and indexes, and up to MaxRecentScale times that for the key filters.
 func (l Limits) ScaleCaches(factor int) Limits {
 	unscaled := l.applyDefaults()
-	l.ReadCacheBytes, l.FilterBytes = factor*unscaled.ReadCacheBytes, factor*unscaled.FilterBytes
+	l.ReadCacheBytes, l.IndexBytes = factor*unscaled.ReadCacheBytes, factor*unscaled.IndexBytes
+	l.FilterBytes = min(factor, MaxRecentScale) * unscaled.FilterBytes
 	return l
 }

@@ -19,6 +19,7 @@ func (s *Store) startMaintenance() {
 			s.wal.ConfirmTail()
 			s.trimLog()
 			s.maintainRetainedLogs()
+			s.divideCaches()
 			s.requestEvictions()
 			for _, g := range s.listGroups() {
 				g.log.evictEntries()

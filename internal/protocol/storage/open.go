@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -29,6 +30,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{options: options, limits: options.Limits.applyDefaults()}
 	s.rowBudget = rowtable.NewBudget(s.limits.ReadCacheBytes)
 	s.rowBudget.EnableSpilling(options.MapSpillFile)
+	s.cacheLimitBytes.Store(math.MaxInt64)
 	s.missHistory = newMissHistory(s.limits.ReadCacheBytes)
 	// Errors during Open are returned, not reported to OnFault.
 	var isOpen openFlag

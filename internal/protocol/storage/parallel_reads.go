@@ -1,8 +1,10 @@
 package storage
 
-// A read of the engine takes about as long as a command. So the rows that a large entry declares, and that memory
-// does not hold, are read by the node's read loop while its first commands run. Several such loops were slower than
-// one, since they share the engine's reference counts. See journal/storage-lifetimes.md.
+// A read of the device takes longer than several commands. So the rows that an entry declares, and that memory does not
+// hold, are requested together before its first command runs, and the entry waits for the device about once.
+//
+// Decoding a block still takes about as long as a command. For a large entry, the node's read loop does that while its first
+// commands run. Several such loops were slower than one. See journal/old-claims.md and journal/storage-lifetimes.md.
 
 import (
 	"bytes"
@@ -10,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/rowtable"
 )
 
@@ -21,44 +24,46 @@ const (
 
 var stepUseParallelRead = probe.NewStep("storage.use_parallel_read")
 
-// engineRead is one Get, which the first loop that needs it performs.
+// engineRead is one read, which the first loop that needs it finishes.
 type engineRead struct {
-	engineKey []byte
-	once      sync.Once
-	isDone    atomic.Bool
-	value     []byte
+	once   sync.Once
+	isDone atomic.Bool
+	value  []byte
 }
 
 // parallelReads holds keys that the row table did not decide when they were added. The engine's value of such a key
 // cannot change before the next checkpoint begins or the generation is replaced; the State then cancels the reads.
 type parallelReads struct {
 	store *Store
-	// reads does not change once startReads was called.
-	reads []*engineRead
-	// readsByHash is used from the apply loop only.
-	readsByHash map[uint64]*engineRead
-	nextIndex   atomic.Int64
-	// No further read begins once availableBytes is negative.
+	// engineKeys, begun and reads have the same indexes.
+	engineKeys [][]byte
+	begun      disk.Reads
+	reads      []engineRead
+	// indexesByHash is used from the apply loop only.
+	indexesByHash map[uint64]int
+	nextIndex     atomic.Int64
+	// No further read is finished once availableBytes is negative.
 	availableBytes atomic.Int64
 }
 
-// beginParallelReads replaces the reads with those of the keys at indexes, unless they are too few.
+// beginParallelReads replaces the reads with those of the keys at indexes, unless there is only one.
 func (s *State) beginParallelReads(keys [][]byte, indexes []int) {
-	if s.cancelParallelReads(); len(indexes) < s.store.limits.MinParallelReadCount {
+	if s.cancelParallelReads(); len(indexes) < 2 {
 		return
 	}
 	indexes = indexes[:min(len(indexes), maxParallelReadCount)]
-	p := &parallelReads{store: s.store, readsByHash: make(map[uint64]*engineRead, len(indexes))}
+	p := &parallelReads{store: s.store, engineKeys: make([][]byte, 0, len(indexes)), indexesByHash: make(map[uint64]int, len(indexes))}
 	p.availableBytes.Store(nodeParallelReadBytes / s.store.groupCount.Load())
 	for _, index := range indexes {
 		key, hash := keys[index], rowtable.HashKey(keys[index])
-		if _, isDecided := s.rows.Get(key, hash, false); !isDecided && p.readsByHash[hash] == nil {
-			read := &engineRead{engineKey: s.prefix.encodeKey(make([]byte, statePrefixBytes+len(key)), key)}
-			p.reads, p.readsByHash[hash] = append(p.reads, read), read
+		_, isDecided := s.rows.Get(key, hash, false)
+		if _, isAdded := p.indexesByHash[hash]; !isDecided && !isAdded {
+			p.indexesByHash[hash] = len(p.engineKeys)
+			p.engineKeys = append(p.engineKeys, s.prefix.encodeKey(make([]byte, statePrefixBytes+len(key)), key))
 		}
 	}
-	if len(p.reads) >= s.store.limits.MinParallelReadCount {
-		s.parallelReads = p
+	p.begun, p.reads = s.store.engine.BeginReads(p.engineKeys), make([]engineRead, len(p.engineKeys))
+	if s.parallelReads = p; len(p.reads) >= s.store.limits.MinParallelReadCount {
 		p.startReads()
 	}
 }
@@ -77,13 +82,14 @@ func (p *parallelReads) performReads(shouldStop *atomic.Bool) {
 		if index >= len(p.reads) {
 			return
 		}
-		p.performRead(p.reads[index])
+		p.performRead(index)
 	}
 }
 
-func (p *parallelReads) performRead(read *engineRead) {
+func (p *parallelReads) performRead(index int) {
+	read := &p.reads[index]
 	read.once.Do(func() {
-		read.value = p.store.readEngine(read.engineKey)
+		read.value = p.store.recordRead(p.begun.FinishRead(index))
 		p.availableBytes.Add(-int64(len(read.value)))
 		read.isDone.Store(true)
 	})
@@ -95,14 +101,14 @@ func (p *parallelReads) getValue(key []byte, hash uint64) (value []byte, isFound
 	if p == nil {
 		return nil, false
 	}
-	read := p.readsByHash[hash]
-	if read == nil || !bytes.Equal(read.engineKey[statePrefixBytes:], key) || p.availableBytes.Load() < 0 && !read.isDone.Load() {
+	index, isFound := p.indexesByHash[hash]
+	if !isFound || !bytes.Equal(p.engineKeys[index][statePrefixBytes:], key) || p.availableBytes.Load() < 0 && !p.reads[index].isDone.Load() {
 		return nil, false
 	}
 	stepUseParallelRead.Record()
-	p.performReads(&read.isDone)
-	p.performRead(read)
-	return read.value, true
+	p.performReads(&p.reads[index].isDone)
+	p.performRead(index)
+	return p.reads[index].value, true
 }
 
 // cancelParallelReads drops the results, and the reads that have not begun.

@@ -29,6 +29,19 @@ func TestHintedRowsAreReadOnceByReadLoop(t *testing.T) {
 	require.EqualValues(t, rowCount, f.store.GetStatistics().EngineReadCount)
 }
 
+func TestSmallEntryRequestsItsRowsTogether(t *testing.T) {
+	f, state := openStateWithRows(t, 100)
+	engine := &countingEngine{Engine: f.store.engine}
+	f.store.engine = engine
+	keys := makeRowKeys(3)
+	state.PrefetchKeys(keys)
+	require.Equal(t, len(keys), engine.readCount)
+	for _, key := range keys {
+		require.NotNil(t, state.Get(key))
+	}
+	require.Equal(t, len(keys), engine.readCount)
+}
+
 func TestParallelReadNeverHidesLaterValue(t *testing.T) {
 	const rowCount = 100
 	keys := makeRowKeys(rowCount)
@@ -76,8 +89,8 @@ func TestParallelReadsKeepOnlyTheirShareOfMemory(t *testing.T) {
 		require.Len(t, state.Get(key), valueBytes)
 	}
 	keptBytes := 0
-	for _, read := range state.parallelReads.reads {
-		keptBytes += len(read.value)
+	for index := range state.parallelReads.reads {
+		keptBytes += len(state.parallelReads.reads[index].value)
 	}
 	require.InDelta(t, nodeParallelReadBytes/groupCount, keptBytes, valueBytes)
 }

@@ -18,6 +18,11 @@ func (e *countingEngine) Get(key []byte) ([]byte, error) {
 	return e.Engine.Get(key)
 }
 
+func (e *countingEngine) BeginReads(keys [][]byte) disk.Reads {
+	e.readCount += len(keys)
+	return e.Engine.BeginReads(keys)
+}
+
 func requireCorrectSum(t *testing.T, state *State) {
 	var expected rowSum
 	state.Scan(nil, keySpaceEnd, func(key, value []byte) bool {

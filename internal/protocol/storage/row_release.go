@@ -31,18 +31,18 @@ func (s *State) releaseWrittenRows() {
 // GetRowBytes returns the memory of the row tables.
 func (s *Store) GetRowBytes() int64 { return s.rowBudget.GetHeldBytes() }
 
-// LimitRowCache shrinks the cache so that GetRowBytes fits limitBytes, to no less than an eighth of Limits.ReadCacheBytes, or restores it.
-// The rows that wait for a checkpoint get at most a quarter of limitBytes, down to a quarter of Limits.NodeDirtyBytes.
-func (s *Store) LimitRowCache(limitBytes int64) {
+// limitRowCache shrinks the cache so that GetRowBytes fits limitBytes, and the cache itself maxCleanBytes, but to no less
+// than an eighth of Limits.ReadCacheBytes. The rows that wait for a checkpoint get at most a quarter of limitBytes, down to a quarter of Limits.NodeDirtyBytes.
+func (s *Store) limitRowCache(limitBytes, maxCleanBytes int64) {
 	maxDirtyBytes := int64(s.limits.NodeDirtyBytes)
 	s.dirtyReductionBytes.Store(maxDirtyBytes - min(max(limitBytes/4, maxDirtyBytes/4), maxDirtyBytes))
-	s.rowBudget.SetLimitBytes(limitBytes - s.countUnwrittenBytes())
+	s.rowBudget.SetLimitBytes(min(limitBytes-s.countUnwrittenBytes(), maxCleanBytes))
 	// The cache's minimum is no shortage, which would otherwise never end.
 	affordableBytes := max(limitBytes, s.rowBudget.GetLimitBytes()+int64(s.getNodeDirtyBytes()))
 	s.rowBudget.SetShortage(s.GetRowBytes() > affordableBytes+int64(s.limits.ReadCacheBytes/shortageDivisor))
 }
 
-// getNodeDirtyBytes returns what LimitRowCache leaves of Limits.NodeDirtyBytes.
+// getNodeDirtyBytes returns what limitRowCache leaves of Limits.NodeDirtyBytes.
 func (s *Store) getNodeDirtyBytes() int {
 	return s.limits.NodeDirtyBytes - int(s.dirtyReductionBytes.Load())
 }

@@ -87,7 +87,7 @@ func TestLowerLimitShrinksTheCacheOfAnIdleGroup(t *testing.T) {
 	f.waitForCallback(state.Flush)
 	f.scheduler.RunFor(time.Second)
 	require.Greater(t, f.store.GetRowBytes(), int64(600<<10))
-	f.store.LimitRowCache(400 << 10)
+	f.store.LimitCaches(400 << 10)
 	f.scheduler.RunFor(time.Second)
 	require.LessOrEqual(t, f.store.GetRowBytes(), int64(400<<10))
 	require.Len(t, state.Get([]byte("rmember0\x00")), 1000)
@@ -111,10 +111,10 @@ func TestShortageEvictsRowsThatWereReadOrWaitBehindACheckpoint(t *testing.T) {
 	state.FinishEntry(Position{Index: 2, Term: 1})
 	require.True(t, state.freezeDirty()) // No loop is asked to write it, as if the commit loop were behind.
 	require.Greater(t, f.store.GetRowBytes(), int64(rowCount*1000))
-	f.store.LimitRowCache(limitBytes)
+	f.store.LimitCaches(limitBytes)
 	f.scheduler.RunFor(maintenanceInterval + time.Millisecond)
 	require.LessOrEqual(t, f.store.GetRowBytes(), int64(limitBytes+f.limits.ReadCacheBytes/shortageDivisor))
 	require.Equal(t, "changed", string(state.Get([]byte("rmember0\x00"))))
-	f.store.LimitRowCache(limitBytes)
+	f.store.LimitCaches(limitBytes)
 	require.False(t, f.store.rowBudget.HasShortage())
 }

@@ -12,7 +12,7 @@ import (
 
 type visitFunc = func(key, value []byte) bool
 
-// PrefetchKeys implements kv.Store. It overlaps the cache misses of the index, and then those of the rows and the filter.
+// PrefetchKeys implements kv.Store. It overlaps the cache misses of the index, then those of the rows and the filter, and then the reads of the disk.
 func (s *State) PrefetchKeys(keys [][]byte) {
 	const batchKeyCount = 32
 	var hashes [batchKeyCount]uint64
@@ -29,9 +29,8 @@ func (s *State) PrefetchKeys(keys [][]byte) {
 		for index := range batch {
 			isInMemory[index] = isInMemory[index] || s.rows.PrefetchRow(hashes[index])
 		}
-		// Fewer keys cause no parallel reads, so nothing waits for their filter blocks yet.
-		for index := 0; index < len(batch) && len(keys) >= s.store.limits.MinParallelReadCount; index++ {
-			if !isInMemory[index] && s.filter.MayContain(batch[index], hashes[index]) {
+		for index, key := range batch {
+			if !isInMemory[index] && s.filter.MayContain(key, hashes[index]) {
 				s.uncachedIndexes = append(s.uncachedIndexes, firstIndex+index)
 			}
 		}
@@ -78,7 +77,7 @@ func (s *State) readEngineRow(key []byte, hash uint64) []byte {
 	value, isFound := s.parallelReads.getValue(key, hash)
 	if !isFound {
 		s.engineKey = s.prefix.encodeKey(s.engineKey, key)
-		value = s.store.readEngine(s.engineKey)
+		value = s.store.recordRead(s.store.engine.Get(s.engineKey))
 	}
 	if isLedgerKey(key) || s.Err() != nil {
 		return value

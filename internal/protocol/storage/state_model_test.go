@@ -252,7 +252,7 @@ func TestManyKeysMatchModelInAShortage(t *testing.T) {
 		f.limits.ReadCacheBytes, f.limits.DirtyBytes, f.limits.NodeDirtyBytes = 64<<10, 1<<20, 16<<10
 		f.limits.DirtyInterval, f.limits.Segments.MaintenanceBytes = time.Hour, 1<<20
 		c.afterStep = func() {
-			if f.store.LimitRowCache(int64(c.random.IntN(2)) << 30); f.store.rowBudget.HasShortage() {
+			if f.store.LimitCaches(int64(c.random.IntN(2)) << 30); f.store.rowBudget.HasShortage() {
 				shortageCount++
 			}
 			f.scheduler.RunFor(time.Duration(c.random.IntN(3)) * maintenanceInterval)

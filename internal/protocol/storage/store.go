@@ -64,6 +64,7 @@ type Statistics struct {
 	// HashMismatchCount counts the times that a group's rows differed from its state hash.
 	HashMismatchCount uint64
 	Segments          segment.Statistics
+	Tables            disk.ReadStatistics
 }
 
 // Store is safe for concurrent use.
@@ -91,8 +92,8 @@ type Store struct {
 	evictedBytes int64
 	// filterBytes, dirtyBytes and frozenBytes are sums over all groups.
 	filterBytes, dirtyBytes, frozenBytes atomic.Int64
-	// dirtyReductionBytes is what LimitRowCache takes from Limits.NodeDirtyBytes.
-	dirtyReductionBytes atomic.Int64
+	// cacheLimitBytes is the last argument of LimitCaches. dirtyReductionBytes is what that takes from Limits.NodeDirtyBytes.
+	cacheLimitBytes, dirtyReductionBytes atomic.Int64
 	// isRelocating is true while a group takes a step of relocateEntries.
 	isRelocating atomic.Bool
 	// rewoundCount counts the open Snapshots that read a confirmed checkpoint.
@@ -178,6 +179,7 @@ func (s *Store) GetStatistics() Statistics {
 		EngineReadCount:         s.engineReadCount.Load(),
 		HashMismatchCount:       s.hashMismatchCount.Load(),
 		Segments:                s.segments.GetStatistics(),
+		Tables:                  s.engine.GetReadStatistics(),
 	}
 }
 
@@ -224,10 +226,9 @@ func (s *Store) reportFault(err error) {
 	}
 }
 
-// readEngine returns the value of a row, or nil. An error becomes the Store's fault.
-func (s *Store) readEngine(engineKey []byte) []byte {
+// recordRead takes the results of a read of a row, and returns its value. An error becomes the Store's fault.
+func (s *Store) recordRead(value []byte, err error) []byte {
 	s.engineReadCount.Add(1)
-	value, err := s.engine.Get(engineKey)
 	_ = s.recordFault(err)
 	return value
 }

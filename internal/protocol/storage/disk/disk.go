@@ -66,6 +66,8 @@ type Engine interface {
 	ScanCounting(start, end []byte, skippedCount *int, visit func(key, value []byte) bool) error
 	// Get returns the value of key, or nil. The value stays valid.
 	Get(key []byte) ([]byte, error)
+	// BeginReads begins a Get of each of keys, which it retains, so that their waits for the device overlap. It may wait for a few reads.
+	BeginReads(keys [][]byte) Reads
 	// FindLastKey returns the greatest key in [start, end), or nil.
 	FindLastKey(start, end []byte) ([]byte, error)
 	// EstimateKeyCount returns about the number of keys in [start, end), without reading them.
@@ -75,6 +77,9 @@ type Engine interface {
 	EstimateByteCount(start, end []byte) (uint64, error)
 	// CaptureKeys reads no key. Its result has those that were flushed or present at the opening, until they are next written.
 	CaptureKeys() KeySet
+	// LimitIndexBytes changes the memory for the filters and indexes of tables. No result depends on it.
+	LimitIndexBytes(limitBytes int64)
+	GetReadStatistics() ReadStatistics
 	// NewBatch returns a Batch for about sizeHint bytes.
 	NewBatch(sizeHint int) Batch
 	// NewSortedBatch is NewBatch for a caller that first adds disjoint range
@@ -88,9 +93,28 @@ type Engine interface {
 	Close() error
 }
 
+// DefaultIndexBytes applies until Engine.LimitIndexBytes.
+const DefaultIndexBytes = 160 << 20
+
+// Reads is safe for concurrent use with distinct indexes.
+type Reads interface {
+	// FinishRead returns a value that the key at index has had since BeginReads. It is called at most once for each index.
+	FinishRead(index int) ([]byte, error)
+}
+
+// ReadStatistics describes the reads of single keys. Counts begin at OpenEngine.
+type ReadStatistics struct {
+	// IndexBytes is the memory of the filters and indexes of tables. It would be IndexDemandBytes without a limit.
+	IndexBytes, IndexDemandBytes int64
+	// AheadReadCount counts the blocks that BeginReads has requested, and BlockingReadCount those that were read one at a time.
+	AheadReadCount, BlockingReadCount uint64
+	// FallbackCount counts the keys that took the engine's general path, whose blocks are in neither count.
+	FallbackCount uint64
+}
+
 // KeySet is safe for concurrent use.
 type KeySet interface {
-	// MayContain is usually false for a key that the set lacks.
+	// MayContain does not wait for the device. It is usually false for a key that the set lacks.
 	MayContain(key []byte) bool
 }
 

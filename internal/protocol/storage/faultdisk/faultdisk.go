@@ -215,6 +215,11 @@ func (e engine) Get(key []byte) ([]byte, error) {
 	return e.Engine.Get(key)
 }
 
+func (e engine) BeginReads(keys [][]byte) disk.Reads {
+	e.disk.blockDuring(FaultStuck, FaultStuckState)
+	return e.Engine.BeginReads(keys)
+}
+
 func (e engine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	e.disk.blockDuring(FaultStuck, FaultStuckState)
 	return e.Engine.Scan(start, end, visit)

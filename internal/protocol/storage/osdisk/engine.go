@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
 	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk/pointread"
@@ -21,7 +22,8 @@ type engine struct {
 	faults  *faultReporter
 	pacer   *compactionPacer
 	// reader must run every write and flush of db.
-	reader *pointread.Reader
+	reader        *pointread.Reader
+	fallbackCount atomic.Uint64
 
 	tableDirectory string
 	tableCount     atomic.Uint64
@@ -37,9 +39,13 @@ type engine struct {
 func (d *Disk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, error) {
 	faults := &faultReporter{logger: d.options.Logger, onFault: onFault, failed: make(chan struct{})}
 	pacer := &compactionPacer{}
-	options := newPebbleOptions(d.options, faults, pacer)
+	fileSystem := vfs.Default
+	if d.options.IsScratch {
+		fileSystem = &scratchFileSystem{FS: fileSystem}
+	}
+	options := newPebbleOptions(d.options, fileSystem, faults, pacer)
 	options.ErrorIfNotExists = !mayCreate
-	reader := pointread.NewReader(d.getPath(engineName), d.options.getPointReadBytes())
+	reader := pointread.NewReader(fileSystem, d.getPath(engineName), disk.DefaultIndexBytes)
 	options.EventListener.TableDeleted = reader.ForgetTable
 	e := &engine{options: options, faults: faults, pacer: pacer, reader: reader, bulkBlockSlots: newBulkBlockSlots(), snapshots: map[*snapshot]struct{}{}}
 	err := faults.runToCompletion(func() (err error) {
@@ -63,6 +69,35 @@ func (e *engine) Get(key []byte) ([]byte, error) {
 	if value, isDecided := e.reader.Get(key); isDecided {
 		return value, nil
 	}
+	return e.getFromPebble(key)
+}
+
+func (e *engine) BeginReads(keys [][]byte) disk.Reads { return &reads{e, e.reader.BeginReads(keys)} }
+
+type reads struct {
+	engine   *engine
+	searches []pointread.Search
+}
+
+func (r *reads) FinishRead(index int) ([]byte, error) {
+	if value, isDecided := r.searches[index].FinishSearch(); isDecided {
+		return value, nil
+	}
+	return r.engine.getFromPebble(r.searches[index].GetKey())
+}
+
+func (e *engine) LimitIndexBytes(limitBytes int64) { e.reader.SetLimitBytes(limitBytes) }
+
+func (e *engine) GetReadStatistics() disk.ReadStatistics {
+	s := e.reader.GetStatistics()
+	return disk.ReadStatistics{
+		IndexBytes: s.ResidentBytes, IndexDemandBytes: s.DemandBytes,
+		AheadReadCount: s.AheadReadCount, BlockingReadCount: s.BlockingReadCount, FallbackCount: e.fallbackCount.Load(),
+	}
+}
+
+func (e *engine) getFromPebble(key []byte) ([]byte, error) {
+	e.fallbackCount.Add(1)
 	value, closer, err := e.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -178,21 +213,21 @@ func (e *engine) NewBatch(sizeHint int) disk.Batch {
 type batch struct {
 	engine *engine
 	writes *pebble.Batch
-	keys   pointread.KeyRange
+	keys   pointread.WrittenKeys
 }
 
 func (b *batch) Set(key, value []byte) {
-	b.keys.AddKeys(key, key)
+	b.keys.AddKey(key)
 	_ = b.writes.Set(key, value, nil)
 }
 
 func (b *batch) Delete(key []byte) {
-	b.keys.AddKeys(key, key)
+	b.keys.AddKey(key)
 	_ = b.writes.Delete(key, nil)
 }
 
 func (b *batch) DeleteRange(start, end []byte) {
-	b.keys.AddKeys(start, end)
+	b.keys.AddRange(start, end)
 	_ = b.writes.DeleteRange(start, end, nil)
 }
 
@@ -202,7 +237,7 @@ func (b *batch) Discard() { _ = b.writes.Close() } // It fails only for a closed
 
 func (b *batch) Commit() error {
 	commitWrites := func() error { return errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close()) }
-	err := b.engine.faults.runInterruptibly(func() error { return b.engine.reader.RunWrite(b.keys, commitWrites) })
+	err := b.engine.faults.runInterruptibly(func() error { return b.engine.reader.RunWrite(&b.keys, commitWrites) })
 	if err != nil {
 		return fmt.Errorf("commit batch: %w", classifyError(err))
 	}

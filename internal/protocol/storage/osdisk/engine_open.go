@@ -18,7 +18,7 @@ import (
 )
 
 // DefaultBlockCacheBytes is the default of Options.BlockCacheBytes.
-const DefaultBlockCacheBytes = 224 << 20
+const DefaultBlockCacheBytes = 64 << 20
 
 const (
 	defaultMemTableBytes = 16 << 20
@@ -26,7 +26,7 @@ const (
 	maxCompactionCount   = 3
 	// A read tests about 20 filters of level 0, and each false positive costs a block. The two sizes have 0.4% and 1.2% of those.
 	levelZeroBloomBitsPerKey, bloomBitsPerKey = 14, 10
-	// maxOpenTableCount allows for about a terabyte.
+	// maxOpenTableCount keeps nearly two terabytes open. Further tables are opened for each use.
 	maxOpenTableCount = 32 << 10
 	// openVerifiedBytes bounds the time of a start. Package storage reads the other tables in the background.
 	openVerifiedBytes = 256 << 20
@@ -34,15 +34,6 @@ const (
 	// a quarter fewer rows. A scan then seeks in more tables, but a point read only tests their filters (journal/row-table.md).
 	compactionSublevels = 18
 )
-
-// getPebbleCacheBytes returns Pebble's part of BlockCacheBytes, which serves scans. The pointread.Reader has the rest.
-func (o Options) getPebbleCacheBytes() int64 {
-	return cmp.Or(o.BlockCacheBytes, DefaultBlockCacheBytes) * 2 / 7
-}
-
-func (o Options) getPointReadBytes() int64 {
-	return cmp.Or(o.BlockCacheBytes, DefaultBlockCacheBytes) - o.getPebbleCacheBytes()
-}
 
 // getOpenTableLimit applies to Pebble and to the pointread.Reader, so that
 // together they take at most a quarter of the process's file descriptors.
@@ -52,18 +43,14 @@ func getOpenTableLimit() int {
 	return int(min(limit.Cur/8, maxOpenTableCount))
 }
 
-func newPebbleOptions(settings Options, faults *faultReporter, pacer *compactionPacer) *pebble.Options {
+func newPebbleOptions(settings Options, fileSystem vfs.FS, faults *faultReporter, pacer *compactionPacer) *pebble.Options {
 	memTableBytes := cmp.Or(settings.MemTableBytes, defaultMemTableBytes)
-	fileSystem := vfs.Default
-	if settings.IsScratch {
-		fileSystem = &scratchFileSystem{FS: fileSystem}
-	}
 	options := &pebble.Options{
 		FS:                 newEngineFileSystem(fileSystem, faults, pacer),
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble charges its memtables, and one that it recycles, to the block cache.
-		CacheSize:                   settings.getPebbleCacheBytes() + (maxMemTableCount+1)*int64(memTableBytes),
+		CacheSize:                   cmp.Or(settings.BlockCacheBytes, DefaultBlockCacheBytes) + (maxMemTableCount+1)*int64(memTableBytes),
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       2 * compactionSublevels,

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nivara-health/quorate/internal/protocol/storage/disk"
-	"github.com/nivara-health/quorate/internal/protocol/storage/osdisk/pointread"
 )
 
 const (
@@ -120,7 +119,7 @@ func (b *tableBatch) closeWriter() error {
 func (e *engine) ingestTables(err error, paths ...string) error {
 	if err == nil {
 		ingestPaths := func() error { return e.db.Ingest(context.Background(), paths) }
-		err = e.faults.runInterruptibly(func() error { return e.reader.RunWrite(pointread.KeyRange{}, ingestPaths) })
+		err = e.faults.runInterruptibly(func() error { return e.reader.RunIngestion(ingestPaths) })
 	}
 	if err != nil {
 		return fmt.Errorf("ingest table: %w", classifyError(err))

@@ -29,7 +29,7 @@ const (
 // Options is the argument of Open. A zero field takes its default.
 type Options struct {
 	Logger *slog.Logger
-	// BlockCacheBytes is the memory for the blocks, filters and indexes of tables.
+	// BlockCacheBytes is the memory for Pebble's blocks, which serve scans.
 	BlockCacheBytes int64
 	// MemTableBytes is the size of each of Pebble's memtables.
 	MemTableBytes uint64

@@ -9,6 +9,8 @@ import (
 const (
 	// 1/recentDivisor of a Budget keeps recent rows after their checkpoint, for the callbacks that read them.
 	recentDivisor = 8
+	// maxRecentBytes hold about a million claims. More would only make every table's index miss the processor's caches.
+	maxRecentBytes = 384 << 20
 	// Hot rows are evicted once they fill all but 1/garbageDivisor of their part. Below that they are only compacted.
 	garbageDivisor = 8
 	minChunkBytes  = 256
@@ -71,7 +73,7 @@ func (b *Budget) GetAllocatedHotBytes() int64 { return b.allocatedBytes[hotQueue
 
 func (b *Budget) getQueueLimit(id queueID) int64 {
 	limitBytes := b.limitBytes.Load()
-	recentBytes := limitBytes / recentDivisor
+	recentBytes := min(limitBytes/recentDivisor, maxRecentBytes)
 	if id == recentQueue {
 		return recentBytes
 	}

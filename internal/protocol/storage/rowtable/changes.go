@@ -5,6 +5,7 @@ package rowtable
 
 import (
 	"math"
+	"slices"
 	"sync"
 )
 
@@ -13,6 +14,9 @@ const unknownLength = math.MaxUint32
 
 // maxCopiedValueBytes bounds a copied value. Copies are outside the Budget, and a larger row costs more to write than to read again.
 const maxCopiedValueBytes = 1 << 10
+
+// readBatchRowCount is about the queue depth at which a device reaches its rate.
+const readBatchRowCount = 32
 
 // previousValue locates, in writeSet.previousValues, the value that the engine has once all earlier checkpoints are written.
 type previousValue struct{ offset, length uint32 }
@@ -62,8 +66,8 @@ type EngineReader interface {
 	PrefetchHashes(hashes []uint64)
 	// MayHaveRow takes isInserted if the Filter had key in case the engine has it.
 	MayHaveRow(key []byte, isInserted bool) bool
-	// ReadRow receives its keys in ascending order, so that neighbours share the read of a block.
-	ReadRow(key []byte) []byte
+	// BeginReads overlaps the reads of keys. They ascend, also across calls, so that neighbours share the read of a block.
+	BeginReads(keys [][]byte) (finishRead func(index int) []byte)
 }
 
 // prefetchBatch prepares the first prefetchDistance of addresses, and starts to load the rows of the next as many.
@@ -119,10 +123,17 @@ func (c *Checkpoint) VisitChanges(engine EngineReader, visit func(key, previous,
 func (c *Checkpoint) visitUnreadChanges(addresses []rowAddress, engine EngineReader, visit func(key, previous, value []byte)) {
 	sorter := rowSorterPool.Get().(*rowSorter)
 	defer rowSorterPool.Put(sorter)
-	for _, item := range sorter.sortRows(&c.arena, addresses, func(*row) bool { return true }) {
-		r := c.arena.getRow(item.address)
-		if previous := engine.ReadRow(r.getKey()); string(previous) != string(r.getValue()) {
-			visit(r.getKey(), previous, r.getValue())
+	keys := make([][]byte, 0, min(len(addresses), readBatchRowCount))
+	for items := range slices.Chunk(sorter.sortRows(&c.arena, addresses, func(*row) bool { return true }), readBatchRowCount) {
+		keys = keys[:0]
+		for _, item := range items {
+			keys = append(keys, c.arena.getRow(item.address).getKey())
+		}
+		finishRead := engine.BeginReads(keys)
+		for index, item := range items {
+			if r, previous := c.arena.getRow(item.address), finishRead(index); string(previous) != string(r.getValue()) {
+				visit(r.getKey(), previous, r.getValue())
+			}
 		}
 	}
 }

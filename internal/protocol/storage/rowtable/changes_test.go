@@ -24,9 +24,11 @@ func (r *recordingReader) MayHaveRow(key []byte, isInserted bool) bool {
 	return string(key) != "rnew"
 }
 
-func (r *recordingReader) ReadRow(key []byte) []byte {
-	r.readKeys = append(r.readKeys, string(key))
-	return r.engine.Get(key)
+func (r *recordingReader) BeginReads(keys [][]byte) func(index int) []byte {
+	return func(index int) []byte {
+		r.readKeys = append(r.readKeys, string(keys[index]))
+		return r.engine.Get(keys[index])
+	}
 }
 
 // The second write is to a frozen row in one case, and to a clean row in the other.

@@ -104,6 +104,26 @@ func (e *engine) Get(key []byte) ([]byte, error) {
 	return found.value, nil
 }
 
+// reads has the values as of BeginReads, which are the oldest that the contract allows.
+type reads struct {
+	values [][]byte
+	err    error
+}
+
+func (r reads) FinishRead(index int) ([]byte, error) { return r.values[index], r.err }
+
+func (e *engine) BeginReads(keys [][]byte) disk.Reads {
+	begun := reads{values: make([][]byte, len(keys))}
+	for index, key := range keys {
+		begun.values[index], begun.err = e.Get(key)
+	}
+	return begun
+}
+
+func (*engine) LimitIndexBytes(int64) {}
+
+func (*engine) GetReadStatistics() disk.ReadStatistics { return disk.ReadStatistics{} }
+
 // keySet has no key that its contract does not require.
 type keySet struct{ rows *rowTree }
 

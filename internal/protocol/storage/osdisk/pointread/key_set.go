@@ -5,34 +5,18 @@ import "github.com/cockroachdb/pebble/v2"
 // KeySet is the keys of the tables that have a record from before its capture. It is safe for concurrent use.
 type KeySet struct {
 	reader *Reader
-	// A view from epoch on has every such record, unless a later write has replaced it.
-	epoch       uint64
+	// Every later view has each record up to maxSequence, unless a later write has replaced it.
 	maxSequence pebble.SeqNum
 }
 
 // CaptureKeys returns a set with every key that RunFlush or an ingestion has put in a table.
-func (r *Reader) CaptureKeys() *KeySet {
-	captured := &KeySet{reader: r}
-	r.invalidateView(func() { captured.epoch = r.epoch })
-	levels, _ := r.db.SSTables() // Fails only with options.
-	for _, tables := range levels {
-		for index := range tables {
-			captured.maxSequence = max(captured.maxSequence, tables[index].LargestSeqNum)
-		}
-	}
-	return captured
-}
+func (r *Reader) CaptureKeys() *KeySet { return &KeySet{r, r.view.Load().maxSequence} }
 
-// MayContain tests the filters of those tables. It reads no row, and does not depend on writes in progress.
+// MayContain tests the parts of those tables' filters that are in memory. It never waits for the disk.
 func (s *KeySet) MayContain(key []byte) bool {
-	r := s.reader
-	current := r.lastView.Load()
-	if current == nil || current.epoch < s.epoch {
-		r.requestWork(nil)
+	current := s.reader.view.Load()
+	if !current.isComplete {
 		return true
-	}
-	if r.hasDeletedTable.Load() {
-		r.requestWork(nil)
 	}
 	var buffer [maxStackCandidateCount]*table
 	candidates, hash := current.listCandidates(buffer[:0], key, s.maxSequence), hashFilterKey(key)
@@ -40,12 +24,13 @@ func (s *KeySet) MayContain(key []byte) bool {
 	for _, candidate := range candidates {
 		index := candidate.index.Load()
 		if index == nil {
-			r.requestWork(candidate)
+			s.reader.requestLoad(candidate)
 			return true
 		}
-		if index.mayContainHash(hash) {
-			return true
+		if index.filter.mayContainHash(hash) {
+			return true // The search that follows counts this test.
 		}
+		candidate.usage.countTest(hash)
 	}
 	return false
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,11 +15,9 @@ import (
 
 func (f *fixture) mayContainAfterLoading(set *KeySet, key []byte) (mayContain bool) {
 	for range 100 {
-		if mayContain = set.MayContain(key); len(f.requests) == 0 {
+		if mayContain = set.MayContain(key); !f.serveRequests() {
 			break
 		}
-		f.buildView()
-		f.loadTable(<-f.requests)
 	}
 	return mayContain
 }
@@ -36,6 +32,9 @@ func TestKeySetHasEveryKeyUntilItIsWritten(t *testing.T) {
 		if step%30 == 0 {
 			require.NoError(t, f.RunFlush(f.db.Flush))
 			set, captured = f.CaptureKeys(), maps.Clone(f.expected)
+		}
+		if step%7 == 0 {
+			f.shuffleResidency(random)
 		}
 		for key, value := range captured {
 			if value != nil && bytes.Equal(value, f.expected[key]) {
@@ -89,25 +88,6 @@ func (f *fixture) countFalsePositives() (count int) {
 	return count
 }
 
-func TestFilterPastTheBudgetIsReadFromItsFile(t *testing.T) {
-	resident, paged := newLargeTableFixture(t, bloom.FilterPolicy(10)), newLargeTableFixture(t, bloom.FilterPolicy(10))
-	paged.limitBytes = 2000
-	expectedCount := resident.countFalsePositives()
-	require.Less(t, expectedCount, largeTableKeyCount/50)
-	require.Equal(t, expectedCount, paged.countFalsePositives())
-	require.Less(t, paged.loadedBytes, resident.loadedBytes/10)
-
-	// Zeros would rule out every key.
-	loaded := paged.view.Load().levelZero.tables[0]
-	filter := loaded.index.Load().filter
-	file, err := os.OpenFile(filepath.Join(paged.directory, loaded.name), os.O_WRONLY, 0)
-	require.NoError(t, err)
-	_, err = file.WriteAt(make([]byte, filter.lineCount*filterLineBytes), int64(filter.offset))
-	require.NoError(t, err)
-	require.NoError(t, file.Close())
-	require.Greater(t, paged.countFalsePositives(), largeTableKeyCount/2)
-}
-
 func TestTableWithoutAFilterGetsOne(t *testing.T) {
 	require.Less(t, newLargeTableFixture(t, pebble.NoFilterPolicy).countFalsePositives(), largeTableKeyCount/50)
 }
@@ -119,20 +99,10 @@ func TestFilterAgreesWithPebble(t *testing.T) {
 		writer.AddKey(formatLargeTableKey(2 * index))
 	}
 	encoded := writer.Finish(nil)
-	loaded := tableIndex{filter: decodeFilter(encoded)}
+	loaded := decodeFilter(encoded)
 	require.Equal(t, "fullfilter."+policy.Name(), filterBlockName)
 	for index := range 2 * largeTableKeyCount {
 		key := formatLargeTableKey(index)
 		require.Equal(t, policy.MayContain(pebble.TableFilter, encoded, key), loaded.mayContainHash(hashFilterKey(key)), "key %d", index)
 	}
-}
-
-func TestResidentFilterMakesRoomForAnotherTable(t *testing.T) {
-	f := newLargeTableFixture(t, bloom.FilterPolicy(10))
-	expectedCount := f.countFalsePositives()
-	f.limitBytes = f.loadedBytes / 2
-	f.ingestChange(makeRowChange(0, "value"))
-	f.requireValue(0, "value")
-	require.Equal(t, expectedCount, f.countFalsePositives())
-	require.Less(t, f.loadedBytes, f.limitBytes)
 }

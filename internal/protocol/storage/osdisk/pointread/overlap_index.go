@@ -24,7 +24,7 @@ type overlapIndex struct {
 func newOverlapIndex(tables []*table) overlapIndex {
 	x := overlapIndex{bounds: make([][]byte, 0, 2*len(tables)), minSequence: math.MaxUint64}
 	for _, member := range tables {
-		x.bounds, x.minSequence = append(x.bounds, member.keys.first, member.endKey), min(x.minSequence, member.minSequence)
+		x.bounds, x.minSequence = append(x.bounds, member.firstKey, member.endKey), min(x.minSequence, member.minSequence)
 	}
 	slices.SortFunc(x.bounds, bytes.Compare)
 	x.bounds = slices.CompactFunc(x.bounds, bytes.Equal)
@@ -32,7 +32,7 @@ func newOverlapIndex(tables []*table) overlapIndex {
 	spans := make([]struct{ first, end int }, len(tables))
 	x.offsets = make([]int, len(x.bounds)+1)
 	for index, member := range tables {
-		spans[index].first, spans[index].end = x.findInterval(member.keys.first), x.findInterval(member.endKey)
+		spans[index].first, spans[index].end = x.findInterval(member.firstKey), x.findInterval(member.endKey)
 		for interval := spans[index].first; interval < spans[index].end; interval++ {
 			x.offsets[interval]++
 		}

@@ -24,7 +24,7 @@ func TestOverlapIndexListsTheTablesOfAKeyFromTheNewest(t *testing.T) {
 			if isExclusive {
 				info.Largest = pebble.MakeInternalKey(bounds[1], 1<<56-1, pebble.InternalKeyKindRangeDelete)
 			}
-			added := newTable(&info, false)
+			added := newTable(&info, nil, "")
 			added.number, tables = uint64(number), append(tables, added)
 			order := bytes.Compare(key, bounds[1])
 			isContained := bytes.Compare(bounds[0], key) <= 0 && (order < 0 || order == 0 && !isExclusive)

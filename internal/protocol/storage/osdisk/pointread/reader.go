@@ -1,11 +1,15 @@
 // Package pointread reads single keys directly from the tables of a Pebble database.
 //
-// Pebble's Get opens an iterator on a table of each level and sublevel before it tests that table's filter, and
-// allocates each block for its cache. A Reader keeps the filters and indexes in memory, within a budget, and reads one block into
-// a reused buffer (journal/point-reads.md).
+// Pebble's Get opens an iterator on a table of each level and sublevel before it tests that table's filter, reads a filter
+// only as a whole, and allocates each block for its cache. A Reader keeps the most useful parts of the filters and indexes in
+// memory (residency.go), and reads the blocks of many keys at once (search.go). See journal/point-reads.md and journal/old-claims.md.
 //
-// A Reader decides only the common case, and reports no error. The caller asks Pebble if a write is in progress,
-// or if the key may be in a memtable, under a range deletion, or in a table that is not loaded or is damaged.
+// A Reader decides only the common case, and reports no error. The caller asks Pebble if the key may
+// be in a memtable, under a range deletion, or in a table that is not loaded or is damaged.
+//
+// Invariant: the current view includes every write that has returned, in a table or among its unflushed keys. A read that
+// overlaps a write of its key may return either value. Withdrawing the view during each write would be simpler, but one
+// Get of Pebble on a large state loads megabytes of filters.
 package pointread
 
 import (
@@ -13,258 +17,229 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// maxUnflushedRanges bounds the comparisons of a read. More ranges are replaced by one that contains them.
-const maxUnflushedRanges = 64
+// A load mostly waits for the device, and after a start all tables need one.
+const loaderCount, maxQueuedLoadCount = 4, 256
 
-// Reader is safe for concurrent use. Every write of its database must be made through RunWrite.
+// Reader is safe for concurrent use. Every write of its database must be made through RunWrite or RunIngestion.
 type Reader struct {
-	directory  string
-	limitBytes int64
-	db         *pebble.DB
-	options    *pebble.Options
+	directory string
+	files     fileSet
+	db        *pebble.DB
+	options   *pebble.Options
 
-	// view is nil, or includes every write that has begun. It is stored under mutex.
+	// view is stored under mutex.
 	view atomic.Pointer[view]
-	// lastView is nil, or the last view that was built. hasDeletedTable means that it may list a closed table.
-	lastView        atomic.Pointer[view]
-	hasDeletedTable atomic.Bool
-	// requests asks the worker for a view, and to load the table if that is not nil.
-	requests chan *table
-	closed   chan struct{}
-	worker   sync.WaitGroup
+	// loadRequests and listRequests are for the workers. A request is dropped if its channel is full.
+	loadRequests chan *table
+	listRequests chan struct{}
+	closed       chan struct{}
+	workers      sync.WaitGroup
 
-	// mutex guards the fields below. It is never held during a call of Pebble, which calls ForgetTable.
-	mutex sync.Mutex
-	// epoch counts the invalidations of view.
-	epoch       uint64
-	writerCount int
-	// unflushedWrites contain every key in a memtable, except those of writes in progress.
-	unflushedWrites []unflushedWrite
-	tablesByNumber  map[uint64]*table
-	loadedCount     int
-	loadedBytes     int64
+	// limitBytes bounds residentBytes. demandBytes is the size of the loaded tables' indexes with all their parts.
+	limitBytes, residentBytes, demandBytes atomic.Int64
+	// These are the counters of Statistics.
+	blockingReadCount, aheadReadCount atomic.Uint64
+
+	// mutex guards the fields below, and the stores of each table's index.
+	mutex    sync.Mutex
+	isClosed bool
+	// tablesByNumber has the tables of view.
+	tablesByNumber map[uint64]*table
+	listingCount   uint64
+	// openGeneration is nil, or the last unflushed generation of view if no flush has begun since its first write.
+	openGeneration *keyGeneration
 }
 
-type unflushedWrite struct {
-	keys     KeyRange
-	endEpoch uint64
+// Statistics describes a Reader.
+type Statistics struct {
+	// ResidentBytes is the memory of the filters and indexes. It would be DemandBytes without a limit.
+	ResidentBytes, DemandBytes int64
+	// AheadReadCount counts the blocks that BeginReads has requested together, and BlockingReadCount the others.
+	AheadReadCount, BlockingReadCount uint64
 }
 
-// NewReader returns a Reader that loads no further table while its filters and indexes take limitBytes,
-// or while it has Options.MaxOpenFiles tables. It decides nothing before Start.
-func NewReader(directory string, limitBytes int64) *Reader {
-	return &Reader{
-		directory: directory, limitBytes: limitBytes, tablesByNumber: map[uint64]*table{},
-		requests: make(chan *table, 1), closed: make(chan struct{}),
+// NewReader returns a Reader of the tables in directory. It decides nothing before Start.
+func NewReader(fileSystem vfs.FS, directory string, limitBytes int64) *Reader {
+	r := &Reader{
+		directory: directory, files: fileSet{fileSystem: fileSystem}, tablesByNumber: map[uint64]*table{},
+		loadRequests: make(chan *table, maxQueuedLoadCount), listRequests: make(chan struct{}, 1), closed: make(chan struct{}),
+	}
+	r.view.Store(&view{})
+	r.SetLimitBytes(limitBytes)
+	return r
+}
+
+// SetLimitBytes changes the memory for filters and indexes. It takes effect within about planInterval.
+func (r *Reader) SetLimitBytes(limitBytes int64) { r.limitBytes.Store(limitBytes) }
+
+// GetStatistics takes no lock.
+func (r *Reader) GetStatistics() Statistics {
+	return Statistics{r.residentBytes.Load(), r.demandBytes.Load(), r.aheadReadCount.Load(), r.blockingReadCount.Load()}
+}
+
+// Start starts the goroutines that load tables, so that no read waits for that. The database must have no unflushed key.
+func (r *Reader) Start(db *pebble.DB, options *pebble.Options) {
+	r.attachDatabase(db, options)
+	for range loaderCount {
+		r.workers.Go(func() { serveUntilClosed(r, r.loadRequests, r.loadTable) })
+	}
+	r.workers.Go(func() { serveUntilClosed(r, r.listRequests, func(struct{}) { r.publishTables(nil) }) })
+	r.workers.Go(func() { serveUntilClosed(r, time.Tick(planInterval), r.applyPlan) })
+}
+
+func serveUntilClosed[T any](r *Reader, requests <-chan T, serve func(T)) {
+	for {
+		select {
+		case <-r.closed:
+			return
+		case request := <-requests:
+			serve(request)
+		}
 	}
 }
 
-// Start starts the goroutine that builds views and loads tables, so that no read waits for either.
-func (r *Reader) Start(db *pebble.DB, options *pebble.Options) {
-	r.db, r.options = db, options
-	r.worker.Go(func() {
-		for {
-			select {
-			case <-r.closed:
-				return
-			case requested := <-r.requests:
-				r.buildView()
-				r.loadTable(requested)
-			}
-		}
-	})
+func (r *Reader) attachDatabase(db *pebble.DB, options *pebble.Options) {
+	r.db, r.options, r.files.maxOpenCount = db, options, int64(options.MaxOpenFiles)
+	r.publishTables(nil)
 }
 
 // Close must precede that of the database.
 func (r *Reader) Close() {
 	close(r.closed)
-	r.worker.Wait()
-	r.invalidateView(func() {
-		for number := range r.tablesByNumber {
-			r.dropTable(number)
-		}
-	})
-}
-
-// Get returns a copy of the value of key, or nil if it has none. If isDecided is false, the caller must ask Pebble.
-func (r *Reader) Get(key []byte) (value []byte, isDecided bool) {
-	var unloaded *table
-	if current := r.view.Load(); current != nil {
-		if value, isDecided, unloaded = current.findValue(key); unloaded == nil {
-			return value, isDecided
-		}
+	r.workers.Wait()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isClosed = true
+	r.view.Store(&view{})
+	for _, dropped := range r.tablesByNumber {
+		r.dropTable(dropped)
 	}
-	r.requestWork(unloaded)
-	return nil, false
 }
 
-// requestWork takes an element of requests, and drops it if another waits.
-func (r *Reader) requestWork(unloaded *table) {
+func (r *Reader) requestLoad(unloaded *table) {
+	if unloaded.isLoadRequested.Swap(true) {
+		return
+	}
 	select {
-	case r.requests <- unloaded:
+	case r.loadRequests <- unloaded:
 	default:
+		unloaded.isLoadRequested.Store(false)
 	}
 }
 
-// RunWrite runs write, which adds only keys of memTableKeys to a memtable. An ingestion adds none.
-func (r *Reader) RunWrite(memTableKeys KeyRange, write func() error) error {
-	r.invalidateView(func() { r.writerCount++ })
-	defer r.invalidateView(func() {
-		if r.writerCount--; memTableKeys.isEmpty() {
-			return
-		}
-		if len(r.unflushedWrites) == maxUnflushedRanges {
-			for _, earlier := range r.unflushedWrites {
-				memTableKeys.AddKeys(earlier.keys.first, earlier.keys.last)
-			}
-			r.unflushedWrites = nil
-		}
-		r.unflushedWrites = append(r.unflushedWrites, unflushedWrite{memTableKeys, r.epoch})
-	})
-	return write()
+// RunWrite runs write, which adds only keys to a memtable.
+func (r *Reader) RunWrite(keys *WrittenKeys, write func() error) error {
+	// The keys are added afterward, so a flush that takes their generation also finds them in a memtable.
+	err := write()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.openGeneration == nil {
+		r.openGeneration = new(keyGeneration)
+		next := *r.view.Load()
+		next.unflushed = append(slices.Clip(next.unflushed), r.openGeneration)
+		r.view.Store(&next)
+	}
+	r.openGeneration.addKeys(keys)
+	return err
+}
+
+// RunIngestion runs ingest, which adds tables and no key to a memtable.
+func (r *Reader) RunIngestion(ingest func() error) error {
+	err := ingest()
+	r.publishTables(nil)
+	return err
 }
 
 // RunFlush runs flush, which moves the keys of all earlier writes from the memtables to tables.
 func (r *Reader) RunFlush(flush func() error) error {
-	startEpoch := r.getEpoch()
+	r.mutex.Lock()
+	flushed := r.view.Load().unflushed
+	r.openGeneration = nil
+	r.mutex.Unlock()
 	if err := flush(); err != nil {
 		return err
 	}
-	isFlushed := func(write unflushedWrite) bool { return write.endEpoch <= startEpoch }
-	r.invalidateView(func() { r.unflushedWrites = slices.DeleteFunc(r.unflushedWrites, isFlushed) })
+	r.publishTables(flushed)
 	return nil
 }
 
-// ForgetTable closes a table that Pebble has deleted. It must be the database's EventListener.TableDeleted.
-func (r *Reader) ForgetTable(info pebble.TableDeleteInfo) {
-	r.invalidateView(func() { r.dropTable(uint64(info.FileNum)) })
-}
-
-func (r *Reader) dropTable(number uint64) {
-	if dropped := r.tablesByNumber[number]; dropped != nil {
-		delete(r.tablesByNumber, number)
-		r.hasDeletedTable.Store(true)
-		if index := dropped.index.Load(); index != nil {
-			r.releaseIndex(index)
-		}
+// ForgetTable must be the database's EventListener.TableDeleted. It takes no lock, since Pebble may hold its own.
+func (r *Reader) ForgetTable(pebble.TableDeleteInfo) {
+	select {
+	case r.listRequests <- struct{}{}:
+	default:
 	}
 }
 
-func (r *Reader) releaseIndex(index *tableIndex) {
-	r.loadedCount--
-	r.loadedBytes -= index.sizeBytes
-	index.closeFile()
-}
-
-// unloadLargestFilter makes room for many tables whose filters stay in their files, as that table's does after its next load.
-func (r *Reader) unloadLargestFilter() {
-	var largest *table
-	maxBytes := filterPageBytes
-	for _, candidate := range r.tablesByNumber {
-		if index := candidate.index.Load(); index != nil && len(index.filter.lines) > maxBytes {
-			largest, maxBytes = candidate, len(index.filter.lines)
-		}
-	}
-	if largest != nil {
-		r.releaseIndex(largest.index.Swap(nil))
-	}
-}
-
-// invalidateView begins an epoch without a view, and runs update under the mutex.
-func (r *Reader) invalidateView(update func()) {
+// publishTables stores a view of the database's current tables, which have the keys of flushed.
+func (r *Reader) publishTables(flushed []*keyGeneration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.epoch++
-	r.view.Store(nil)
-	update()
-}
-
-func (r *Reader) getEpoch() uint64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.epoch
-}
-
-// buildView does nothing if a write overlaps it, or if a flush ends or a table is deleted meanwhile.
-func (r *Reader) buildView() {
-	if r.view.Load() != nil {
-		return
+	if r.isClosed {
+		return // A write that a fault has interrupted may outlast the database.
 	}
-	r.mutex.Lock()
-	startEpoch, writerCount := r.epoch, r.writerCount
-	r.mutex.Unlock()
-	if writerCount > 0 {
-		return
-	}
-	if levels, err := r.db.SSTables(); err == nil {
-		r.storeView(levels, startEpoch)
-	}
-}
-
-// storeView ignores levels, which were listed after startEpoch began, if that epoch has ended.
-func (r *Reader) storeView(levels [][]pebble.SSTableInfo, startEpoch uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.epoch != startEpoch {
-		return
-	}
-	built := &view{epoch: r.epoch, unflushedWrites: slices.Clone(r.unflushedWrites)}
+	isFlushed := func(generation *keyGeneration) bool { return slices.Contains(flushed, generation) }
+	next := &view{isComplete: true, unflushed: slices.DeleteFunc(slices.Clone(r.view.Load().unflushed), isFlushed)}
+	levels, _ := r.db.SSTables() // Fails only with options.
+	r.listingCount++
 	for level, infos := range levels {
 		tables := make([]*table, len(infos))
 		for index := range infos {
-			number := uint64(infos[index].BackingSSTNum)
-			if infos[index].Virtual {
-				return // It has only part of its file's keys. Quorate's options create none.
-			}
-			if r.tablesByNumber[number] == nil {
-				r.tablesByNumber[number] = newTable(&infos[index], level == len(levels)-1)
-			}
-			tables[index] = r.tablesByNumber[number]
+			tables[index] = r.listTable(&infos[index])
+			// A virtual table has only part of its file's keys. Quorate's options create none.
+			next.isComplete = next.isComplete && !infos[index].Virtual
+			next.maxSequence = max(next.maxSequence, infos[index].LargestSeqNum)
 		}
 		if level == 0 {
-			built.levelZero = newOverlapIndex(tables)
+			next.levelZero = newOverlapIndex(tables)
 		} else if len(tables) > 0 {
-			built.lowerLevels = append(built.lowerLevels, tables)
+			next.lowerLevels = append(next.lowerLevels, tables)
 		}
 	}
-	r.view.Store(built)
-	r.lastView.Store(built)
-	r.hasDeletedTable.Store(false)
+	r.view.Store(next)
+	for _, known := range r.tablesByNumber {
+		if known.lastListing != r.listingCount {
+			r.dropTable(known)
+		}
+	}
 }
 
-func (r *Reader) loadTable(requested *table) {
-	if requested == nil || requested.index.Load() != nil {
-		return
+func (r *Reader) listTable(info *pebble.SSTableInfo) *table {
+	listed := r.tablesByNumber[uint64(info.BackingSSTNum)]
+	if listed == nil {
+		listed = newTable(info, &r.files, filepath.Join(r.directory, info.BackingSSTNum.String()+".sst"))
+		r.tablesByNumber[listed.number] = listed
 	}
-	r.mutex.Lock()
-	if r.loadedBytes >= r.limitBytes {
-		r.unloadLargestFilter()
-	}
-	isFull := r.loadedBytes >= r.limitBytes || r.loadedCount >= r.options.MaxOpenFiles
-	// An eighth of the budget remains for paged tables, and another for the upper levels, which every read tests.
-	maxResidentBytes := r.limitBytes - r.limitBytes/8 - r.loadedBytes
-	r.mutex.Unlock()
-	if isFull {
-		return
-	}
-	if requested.isInLastLevel {
-		maxResidentBytes -= r.limitBytes / 8
-	}
-	index, err := loadTableIndex(filepath.Join(r.directory, requested.name), r.options, maxResidentBytes)
-	if err != nil {
-		index = &tableIndex{} // Pebble reads this table, and reports any damage.
-	}
+	listed.lastListing = r.listingCount
+	return listed
+}
+
+// dropTable leaves the index in dropped, for the reads of an earlier view.
+func (r *Reader) dropTable(dropped *table) {
+	delete(r.tablesByNumber, dropped.number)
+	r.chargeIndex(dropped.index.Load(), -1)
+	dropped.file.closeFile()
+}
+
+// storeIndex does nothing if the table has been dropped.
+func (r *Reader) storeIndex(t *table, index *tableIndex) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.tablesByNumber[requested.number] != requested {
-		index.closeFile()
-		return
+	if r.tablesByNumber[t.number] == t {
+		r.chargeIndex(t.index.Swap(index), -1)
+		r.chargeIndex(index, 1)
 	}
-	r.loadedCount++
-	r.loadedBytes += index.sizeBytes
-	requested.index.Store(index)
+}
+
+func (r *Reader) chargeIndex(index *tableIndex, sign int64) {
+	if index != nil {
+		r.residentBytes.Add(sign * index.countBytes(index.residency))
+		r.demandBytes.Add(sign * index.countBytes(allParts))
+	}
 }

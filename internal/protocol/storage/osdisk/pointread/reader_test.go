@@ -2,6 +2,7 @@ package pointread
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -39,7 +40,7 @@ type change struct {
 func formatKey(index int) []byte { return fmt.Appendf(nil, "k%04d%s", 3*index, "suffix"[:index%7]) }
 
 func newFixture(t *testing.T, fileSystem vfs.FS, modifiers ...func(*pebble.Options)) *fixture {
-	reader := NewReader(t.TempDir(), 1<<30)
+	reader := NewReader(fileSystem, t.TempDir(), 1<<30)
 	options := &pebble.Options{
 		FS: fileSystem, DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, LBaseMaxBytes: 2 << 10,
 		L0CompactionThreshold: 12, L0StopWritesThreshold: 1000, Logger: pebble.DefaultLogger,
@@ -56,10 +57,10 @@ func newFixture(t *testing.T, fileSystem vfs.FS, modifiers ...func(*pebble.Optio
 	options.EnsureDefaults()
 	db, err := pebble.Open(reader.directory, options)
 	require.NoError(t, err)
-	reader.db, reader.options = db, options
+	reader.attachDatabase(db, options)
 	t.Cleanup(func() {
 		reader.Close()
-		assert.Zero(t, reader.loadedBytes)
+		assert.Zero(t, reader.residentBytes.Load()|reader.demandBytes.Load()|reader.files.openCount.Load())
 		require.NoError(t, db.Close())
 	})
 	return &fixture{Reader: reader, t: t, expected: map[string][]byte{}}
@@ -81,17 +82,17 @@ func (f *fixture) recordChange(c change, deleteRange, writeRow func(first, secon
 
 func (f *fixture) commitChange(c change) {
 	batch := f.db.NewBatch()
-	var keys KeyRange
+	var keys WrittenKeys
 	f.recordChange(c, func(start, end []byte) error {
-		keys.AddKeys(start, end)
+		keys.AddRange(start, end)
 		return batch.DeleteRange(start, end, nil)
 	}, func(key, value []byte) error {
-		if keys.AddKeys(key, key); value == nil {
+		if keys.AddKey(key); value == nil {
 			return batch.Delete(key, nil)
 		}
 		return batch.Set(key, value, nil)
 	})
-	require.NoError(f.t, f.RunWrite(keys, func() error { return batch.Commit(pebble.NoSync) }))
+	require.NoError(f.t, f.RunWrite(&keys, func() error { return batch.Commit(pebble.NoSync) }))
 }
 
 func (f *fixture) ingestChange(c change) {
@@ -107,19 +108,44 @@ func (f *fixture) ingestChange(c change) {
 		return writer.Set(key, value)
 	})
 	require.NoError(f.t, writer.Close())
-	require.NoError(f.t, f.RunWrite(KeyRange{}, func() error { return f.db.Ingest(f.t.Context(), []string{path}) }))
+	require.NoError(f.t, f.RunIngestion(func() error { return f.db.Ingest(f.t.Context(), []string{path}) }))
 }
 
 // getAfterLoading does the worker's work itself, until Get requests no more.
 func (f *fixture) getAfterLoading(key []byte) (value []byte, isDecided bool) {
 	for range 100 {
-		if value, isDecided = f.Get(key); len(f.requests) == 0 {
+		if value, isDecided = f.Get(key); !f.serveRequests() {
 			break
 		}
-		f.buildView()
-		f.loadTable(<-f.requests)
 	}
 	return value, isDecided
+}
+
+// serveRequests reports whether the worker would have had work.
+func (f *fixture) serveRequests() bool {
+	select {
+	case <-f.listRequests:
+		f.publishTables(nil)
+	case requested := <-f.loadRequests:
+		f.loadTable(requested)
+	default:
+		return false
+	}
+	return true
+}
+
+// applyWholePlan is applyPlan without its timeout.
+func (f *fixture) applyWholePlan() {
+	for _, raise := range f.planResidency() {
+		f.raiseResidency(raise)
+	}
+}
+
+// shuffleResidency gives each loaded table a random residency.
+func (f *fixture) shuffleResidency(random *rand.Rand) {
+	for _, loaded := range f.listLoadedTables() {
+		f.raiseResidency(plannedRaise{loaded, residency{filterResidency(random.IntN(3)), random.IntN(2) == 0}})
+	}
 }
 
 func (f *fixture) requireValue(index int, expected string) {
@@ -161,6 +187,10 @@ func TestDecidedValuesMatchModel(t *testing.T) {
 	defer func() { require.NoError(t, snapshot.Close()) }()
 	const stepCount = 600
 	decidedCount := 0
+	var keys [][]byte
+	for index := range 2 * keyCount {
+		keys = append(keys, append(formatKey(index/2), "-absent"[:7*(index%2)]...))
+	}
 	for step := range stepCount {
 		switch choice := random.IntN(20); {
 		case choice < 10:
@@ -173,16 +203,24 @@ func TestDecidedValuesMatchModel(t *testing.T) {
 			require.NoError(t, snapshot.Close())
 			snapshot = f.db.NewSnapshot()
 		}
-		for index := range 2 * keyCount {
-			key := append(formatKey(index/2), "-absent"[:7*(index%2)]...)
-			if value, isDecided := f.getAfterLoading(key); isDecided {
+		if step%10 == 0 {
+			f.shuffleResidency(random)
+		}
+		searches := f.BeginReads(keys)
+		for index, key := range keys {
+			checkValue := func(value []byte, isDecided bool) {
+				if !isDecided {
+					return
+				}
 				if decidedCount++; !bytes.Equal(value, f.expected[string(key)]) {
 					t.Fatalf("seed %d, step %d: %s is %q, expected %q", seed, step, key, value, f.expected[string(key)])
 				}
 			}
+			checkValue(f.getAfterLoading(key))
+			checkValue(searches[index].FinishSearch())
 		}
 	}
-	require.Greater(t, decidedCount, stepCount*keyCount/2)
+	require.Greater(t, decidedCount, stepCount*keyCount)
 }
 
 func TestConcurrentReadsSeeEveryFinishedWrite(t *testing.T) {
@@ -212,25 +250,33 @@ func TestConcurrentReadsSeeEveryFinishedWrite(t *testing.T) {
 	}
 }
 
-func TestNoViewIsBuiltDuringWrite(t *testing.T) {
+func TestWriteLeavesOnlyItsOwnKeysUndecided(t *testing.T) {
 	f := newFixture(t, vfs.NewMem())
-	f.ingestChange(makeRowChange(0, "old"))
-	f.requireValue(0, "old")
-	require.NoError(t, f.RunWrite(KeyRange{}, func() error {
-		f.requireUndecided(0)
+	f.ingestChange(makeRowChange(1, "old"))
+	require.NoError(t, f.RunIngestion(func() error {
+		f.requireValue(1, "old")
 		return nil
 	}))
+	f.commitChange(change{rows: map[int][]byte{0: []byte("first"), 9: []byte("last")}, deletedStart: 4, deletedEnd: 6})
+	f.requireValue(1, "old")
+	f.requireValue(7, "")
+	for _, index := range []int{0, 4, 5, 9} {
+		f.requireUndecided(index)
+	}
 }
 
-func TestTablesListedBeforeWriteAreIgnored(t *testing.T) {
+func TestWriteThatOverlapsAFlushStaysUnflushed(t *testing.T) {
 	f := newFixture(t, vfs.NewMem())
 	f.ingestChange(makeRowChange(0, "old"))
-	epoch := f.getEpoch()
-	levels, err := f.db.SSTables()
-	require.NoError(t, err)
-	f.ingestChange(makeRowChange(0, "new"))
-	f.storeView(levels, epoch)
+	var keys WrittenKeys
+	keys.AddKey(formatKey(0))
+	require.NoError(t, f.RunWrite(&keys, func() error {
+		return errors.Join(f.RunFlush(f.db.Flush), f.db.Set(formatKey(0), []byte("new"), pebble.NoSync))
+	}))
+	f.requireUndecided(0)
+	require.NoError(t, f.RunFlush(f.db.Flush))
 	f.requireValue(0, "new")
+	require.Empty(t, f.view.Load().unflushed)
 }
 
 func TestTableMayBeginAtEndOfRangeDeletion(t *testing.T) {
@@ -264,14 +310,24 @@ func TestWriteDuringFlushStaysUnflushed(t *testing.T) {
 	f.requireUndecided(1)
 }
 
-func TestMergedRangesContainEveryUnflushedKey(t *testing.T) {
-	f := newFixture(t, vfs.NewMem())
-	for index := range 3 * maxUnflushedRanges {
-		f.commitChange(makeRowChange(index, "value"))
-	}
-	require.LessOrEqual(t, len(f.unflushedWrites), maxUnflushedRanges)
-	for index := range 3 * maxUnflushedRanges {
-		f.requireUndecided(index)
+func TestMergedRangesContainExactlyTheirKeys(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 200 {
+		var generation keyGeneration
+		var isDeleted [256]bool
+		for range 6 {
+			var keys WrittenKeys
+			first := random.IntN(200)
+			last := first + random.IntN(56)
+			keys.AddRange([]byte{byte(first)}, []byte{byte(last)})
+			generation.addKeys(&keys)
+			for key := first; key <= last; key++ {
+				isDeleted[key] = true
+			}
+		}
+		for key, expected := range isDeleted {
+			require.Equal(t, expected, generation.getRanges().containsKey([]byte{byte(key)}))
+		}
 	}
 }
 
@@ -283,17 +339,42 @@ func TestColumnarTableIsUndecided(t *testing.T) {
 	f.requireUndecided(0)
 }
 
-func TestTablePastLimitIsNotLoaded(t *testing.T) {
+func TestTablePastTheMemoryLimitIsNotLoaded(t *testing.T) {
 	f := newFixture(t, vfs.NewMem())
-	f.limitBytes = 1
+	f.SetLimitBytes(1)
 	f.ingestChange(makeRowChange(0, "first"))
 	f.ingestChange(makeRowChange(1, "second"))
 	f.requireValue(0, "first")
 	f.requireUndecided(1)
-	f.limitBytes, f.options.MaxOpenFiles = 1<<30, 1
-	f.requireUndecided(1)
-	f.options.MaxOpenFiles = 2
+	f.SetLimitBytes(1 << 30)
 	f.requireValue(1, "second")
+}
+
+func TestTablesPastTheDescriptorLimitAreRead(t *testing.T) {
+	const tableCount, maxOpenCount = 10, 2
+	f := newFixture(t, vfs.Default, disableCompactions)
+	f.files.maxOpenCount = maxOpenCount
+	for index := range tableCount {
+		f.ingestChange(makeRowChange(index, "value"))
+	}
+	for index := range 2 * tableCount {
+		f.requireValue(index%tableCount, "value")
+	}
+	require.EqualValues(t, maxOpenCount, f.files.openCount.Load())
+}
+
+func TestSearchOutlivesTheDeletionOfItsTable(t *testing.T) {
+	f := newFixture(t, vfs.Default, disableCompactions)
+	f.ingestChange(makeRowChange(0, "old"))
+	f.ingestChange(makeRowChange(0, "new"))
+	f.requireValue(0, "new")
+	searches := f.BeginReads([][]byte{formatKey(0)})
+	require.NoError(t, f.db.Compact(t.Context(), formatKey(0), formatKey(1), false))
+	f.publishTables(nil)
+	value, isDecided := searches[0].FinishSearch()
+	require.True(t, !isDecided || string(value) == "new", "the value is %q", value)
+	f.requireValue(0, "new")
+	require.EqualValues(t, 1, f.files.openCount.Load())
 }
 
 func TestDamagedTableGivesNoWrongValue(t *testing.T) {
@@ -302,7 +383,7 @@ func TestDamagedTableGivesNoWrongValue(t *testing.T) {
 	f.ingestChange(change{deletedStart: 1, deletedEnd: 2, rows: map[int][]byte{0: []byte("new")}})
 	f.requireValue(0, "new")
 	damaged := f.view.Load().levelZero.findTables(formatKey(0))[0]
-	path := filepath.Join(f.directory, damaged.name)
+	path := damaged.file.path
 	original, err := os.ReadFile(path)
 	require.NoError(t, err)
 	// Pebble reads its own file in the background, so the Reader gets a damaged copy.
@@ -310,8 +391,9 @@ func TestDamagedTableGivesNoWrongValue(t *testing.T) {
 	for offset := range original {
 		content := bytes.Clone(original)
 		content[offset] ^= 1 << (offset % 8)
-		require.NoError(t, os.WriteFile(filepath.Join(f.directory, damaged.name), content, 0o600))
-		f.invalidateView(func() { f.dropTable(damaged.number) })
+		require.NoError(t, os.WriteFile(filepath.Join(f.directory, filepath.Base(path)), content, 0o600))
+		f.dropTable(f.tablesByNumber[damaged.number])
+		f.publishTables(nil)
 		for index := range 2 {
 			if value, isDecided := f.getAfterLoading(formatKey(index)); isDecided {
 				require.Equal(t, f.expected[string(formatKey(index))], value, "offset %d", offset)

@@ -6,201 +6,94 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"slices"
-	"sync"
+	"sort"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-type searchResult int
-
-const (
-	recordUnknown searchResult = iota
-	recordAbsent
-	// recordFound includes a deletion, whose value is nil.
-	recordFound
-)
-
-// tableIndex holds all that a read needs of a table, except its data blocks. The zero value knows no record.
+// tableIndex is what memory has of a table. It is immutable. The zero value knows no record.
 type tableIndex struct {
-	// fileMutex keeps file open during a read, and guards isClosed.
-	fileMutex    sync.RWMutex
-	isClosed     bool
-	file         vfs.File
-	checksumType block.ChecksumType
-	// deletedRanges are the table's range deletions with their ends, in ascending order.
-	deletedRanges []KeyRange
-	filter        tableFilter
-	indexBlocks   []indexBlock
-	sizeBytes     int64
+	filter     tableFilter
+	isReadable bool
+	residency  residency
+	// deletedRanges are the table's range deletions with their ends.
+	deletedRanges rangeSet
+	checksumType  block.ChecksumType
+	// indexBlocks have no pointers, which the collector would follow. indexData is nil without residency.hasIndexBlocks.
+	indexBlocks         []indexBlock
+	lastKeys, indexData []byte
+	// baseBytes is the memory that every residency needs.
+	baseBytes int64
 }
 
-// indexBlockBytes estimates the memory of an indexBlock beyond its key and data.
-const indexBlockBytes = 72
-
-// deletedRangeBytes is the memory of a KeyRange beyond its keys.
-const deletedRangeBytes = 48
-
+// indexBlock has the ends of its parts of lastKeys and indexData.
 type indexBlock struct {
-	lastKey []byte
-	handle  block.Handle
-	// data is nil if each read takes it from the file.
-	data []byte
+	keyEnd, dataEnd uint32
+	handle          block.Handle
 }
 
-// blockReader holds the buffers of one read.
-type blockReader struct {
-	stored, decompressed []byte
-	iterator             rowblk.Iter
-	filterPage           [filterPageBytes]byte
-	// lastData is the block at lastHandle of lastIndex, unless that is nil. A bulk
-	// update reads its rows in order, and would fetch and decompress a block for each.
-	lastIndex  *tableIndex
-	lastHandle block.Handle
-	lastData   []byte
+func (x *tableIndex) getPreviousBlock(position int) indexBlock {
+	if position == 0 {
+		return indexBlock{}
+	}
+	return x.indexBlocks[position-1]
 }
 
-var blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
-
-// readBlock returns a verified block, which is valid until the next call.
-func (r *blockReader) readBlock(index *tableIndex, handle block.Handle) (_ []byte, err error) {
-	if r.lastIndex != index || r.lastHandle != handle {
-		r.lastIndex = nil
-		if r.lastData, err = r.fetchBlock(index, handle); err != nil {
-			return nil, err
-		}
-		r.lastIndex, r.lastHandle = index, handle
-	}
-	return r.lastData, nil
-}
-
-// fetchBlock overwrites the memory of lastData, also if it fails.
-func (r *blockReader) fetchBlock(index *tableIndex, handle block.Handle) ([]byte, error) {
-	size := int(handle.Length + block.TrailerLen)
-	r.stored = slices.Grow(r.stored[:0], size)[:size]
-	if err := index.readFile(r.stored, handle.Offset); err != nil {
-		return nil, err
-	}
-	if err := block.ValidateChecksum(index.checksumType, r.stored, handle); err != nil {
-		return nil, err
-	}
-	data, compression := r.stored[:handle.Length], block.CompressionIndicator(r.stored[handle.Length])
-	if compression == block.NoCompressionIndicator {
-		return data, nil
-	}
-	size, err := block.DecompressedLen(compression, data)
-	if err != nil {
-		return nil, err
-	}
-	r.decompressed = slices.Grow(r.decompressed[:0], size)[:size]
-	return r.decompressed, block.DecompressInto(compression, data, r.decompressed)
-}
-
-func (r *blockReader) openIterator(data []byte) error {
-	comparer := pebble.DefaultComparer
-	return r.iterator.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms)
-}
-
-func (r *blockReader) openBlock(index *tableIndex, handle block.Handle) error {
-	data, err := r.readBlock(index, handle)
-	if err != nil {
-		return err
-	}
-	return r.openIterator(data)
-}
-
-func (r *blockReader) openIndexBlock(index *tableIndex, selected *indexBlock) error {
-	if selected.data == nil {
-		return r.openBlock(index, selected.handle)
-	}
-	return r.openIterator(selected.data)
-}
-
-// findRecord searches for the table's latest record of key, and returns a copy of its value.
-func (x *tableIndex) findRecord(key []byte, hash uint32) ([]byte, searchResult) {
-	if x.file == nil || x.hasDeletedRange(key) {
-		return nil, recordUnknown
-	}
-	if !x.mayContainHash(hash) {
-		return nil, recordAbsent
-	}
-	position, _ := slices.BinarySearchFunc(x.indexBlocks, key, func(b indexBlock, key []byte) int { return bytes.Compare(b.lastKey, key) })
+// findIndexBlock returns the first index block that ends at or after key. data is nil unless it is resident.
+func (x *tableIndex) findIndexBlock(key []byte) (handle block.Handle, data []byte, isFound bool) {
+	position := sort.Search(len(x.indexBlocks), func(position int) bool {
+		return bytes.Compare(x.lastKeys[x.getPreviousBlock(position).keyEnd:x.indexBlocks[position].keyEnd], key) >= 0
+	})
 	if position == len(x.indexBlocks) {
-		return nil, recordAbsent
+		return handle, nil, false
 	}
-	reader := blockReaders.Get().(*blockReader)
-	defer blockReaders.Put(reader)
-	if reader.openIndexBlock(x, &x.indexBlocks[position]) != nil {
-		return nil, recordUnknown
+	if x.indexData != nil {
+		data = x.indexData[x.getPreviousBlock(position).dataEnd:x.indexBlocks[position].dataEnd]
 	}
-	// The entry exists, because the index block's last key is not less than key.
-	handle, _ := block.DecodeHandle(reader.iterator.SeekGE(key, 0).InPlaceValue())
-	if reader.openBlock(x, handle) != nil {
-		return nil, recordUnknown
-	}
-	return reader.findRecord(key)
+	return x.indexBlocks[position].handle, data, true
 }
 
-func (x *tableIndex) hasDeletedRange(key []byte) bool {
-	_, isContained := slices.BinarySearchFunc(x.deletedRanges, key, func(deleted KeyRange, key []byte) int { return deleted.compareWithKey(key) })
-	return isContained
+func (x *tableIndex) countBytes(parts residency) int64 {
+	byteCount := x.baseBytes + int64(x.filter.lineCount)*int64(parts.filter.getLineBytes())
+	if parts.hasIndexBlocks {
+		byteCount += int64(x.getPreviousBlock(len(x.indexBlocks)).dataEnd)
+	}
+	return byteCount
 }
 
-// findRecord searches the data block of r.iterator.
-func (r *blockReader) findRecord(key []byte) ([]byte, searchResult) {
-	record := r.iterator.SeekGE(key, 0)
-	if record == nil {
-		return nil, recordUnknown
+// reduceResidency returns x with only those of its parts that kept has too.
+func (x *tableIndex) reduceResidency(kept residency) *tableIndex {
+	reduced := *x
+	reduced.residency = residency{min(x.residency.filter, kept.filter), x.residency.hasIndexBlocks && kept.hasIndexBlocks}
+	if reduced.filter.reduceLines(reduced.residency.filter.getLineBytes()); !reduced.residency.hasIndexBlocks {
+		reduced.indexData = nil
 	}
-	switch value, kind := record.InPlaceValue(), record.Kind(); {
-	case !bytes.Equal(record.K.UserKey, key):
-		return nil, recordAbsent
-	case kind == pebble.InternalKeyKindDelete:
-		return nil, recordFound
-	case kind == pebble.InternalKeyKindSetWithDelete:
-		return bytes.Clone(value), recordFound
-	case kind == pebble.InternalKeyKindSet && block.ValuePrefix(value[0]).IsInPlaceValue():
-		return bytes.Clone(value[1:]), recordFound
-	}
-	return nil, recordUnknown
+	return &reduced
 }
 
-func (x *tableIndex) readFile(buffer []byte, offset uint64) error {
-	x.fileMutex.RLock()
-	defer x.fileMutex.RUnlock()
-	if x.isClosed {
-		return fs.ErrClosed
-	}
-	_, err := x.file.ReadAt(buffer, int64(offset))
-	return err
+// indexLoader reads one table.
+type indexLoader struct {
+	*tableIndex
+	file    *tableFile
+	buffers blockReader
 }
 
-func (x *tableIndex) closeFile() {
-	x.fileMutex.Lock()
-	defer x.fileMutex.Unlock()
-	if x.isClosed = true; x.file != nil {
-		_ = x.file.Close() // It was not written.
-	}
-}
-
-// loadTableIndex keeps the filter, and then the index blocks, in memory as far as they fit maxResidentBytes.
-func loadTableIndex(path string, options *pebble.Options, maxResidentBytes int64) (_ *tableIndex, err error) {
-	file, err := options.FS.Open(path, vfs.RandomReadsOption)
+// loadTableIndex returns an index with all its parts.
+func loadTableIndex(source *tableFile, options *pebble.Options) (_ *tableIndex, err error) {
+	file, err := source.openFile()
 	if err != nil {
 		return nil, err
 	}
 	defer func() {
 		if recovered := recover(); recovered != nil {
-			err = fmt.Errorf("table %s is damaged: %v", path, recovered)
+			err = fmt.Errorf("table %s is damaged: %v", source.path, recovered)
 		}
-		if err != nil {
-			err = errors.Join(err, file.Close())
-		}
+		err = errors.Join(err, file.Close())
 	}()
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
@@ -211,71 +104,98 @@ func loadTableIndex(path string, options *pebble.Options, maxResidentBytes int64
 	if err != nil {
 		return nil, err
 	}
-	index := &tableIndex{file: file, checksumType: reader.BlockReader().ChecksumType()}
-	return index, errors.Join(index.loadBlocks(reader, maxResidentBytes), index.loadDeletedKeys(reader))
-}
-
-func (x *tableIndex) loadBlocks(table *sstable.Reader, maxResidentBytes int64) error {
-	layout, err := table.Layout()
+	// The index blocks end the table. Layout would wait for each of them in turn.
+	if info, err := file.Stat(); err == nil {
+		readTableEndAhead(source, uint64(info.Size()))
+	}
+	layout, err := reader.Layout()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if layout.Format != sstable.TableFormatPebblev4 {
-		return fmt.Errorf("the table's format is %s, expected %s", layout.Format, sstable.TableFormatPebblev4)
+		return nil, fmt.Errorf("the table's format is %s, expected %s", layout.Format, sstable.TableFormatPebblev4)
 	}
-	if err := x.loadFilter(layout, maxResidentBytes); err != nil {
-		return err
+	index := &tableIndex{isReadable: true, residency: allParts, checksumType: reader.BlockReader().ChecksumType()}
+	loader := indexLoader{tableIndex: index, file: source}
+	return index, errors.Join(loader.loadFilter(layout), loader.loadIndexBlocks(layout.Index), loader.loadDeletedRanges(reader))
+}
+
+// readTableEndAhead covers the index blocks of a table with small rows, which take about 1% of it.
+func readTableEndAhead(file *tableFile, tableBytes uint64) {
+	// The kernel shortens a request to the device's read-ahead, which is at least stepBytes by default.
+	const stepBytes = 128 << 10
+	for offset := tableBytes - tableBytes/64; offset < tableBytes; offset += stepBytes {
+		file.readAhead(offset, stepBytes)
 	}
-	var reader blockReader
-	for _, handle := range layout.Index {
-		data, err := reader.readBlock(x, handle)
-		if err == nil {
-			err = reader.openIterator(data)
-		}
+}
+
+func (l *indexLoader) openBlock(handle block.Handle) (data []byte, err error) {
+	if data, err = l.buffers.readBlock(l.file, l.checksumType, handle); err != nil {
+		return nil, err
+	}
+	return data, l.buffers.openIterator(data)
+}
+
+func (l *indexLoader) loadIndexBlocks(handles []block.Handle) error {
+	for _, handle := range handles {
+		data, err := l.openBlock(handle)
 		if err != nil {
 			return err
 		}
-		if last := reader.iterator.Last(); last != nil {
-			added := indexBlock{lastKey: bytes.Clone(last.K.UserKey), handle: handle}
-			if x.sizeBytes+int64(len(data)) <= maxResidentBytes {
-				added.data = bytes.Clone(data)
-			}
-			x.indexBlocks, x.sizeBytes = append(x.indexBlocks, added), x.sizeBytes+int64(len(added.lastKey)+len(added.data)+indexBlockBytes)
+		if last := l.buffers.iterator.Last(); last != nil {
+			l.lastKeys, l.indexData = append(l.lastKeys, last.K.UserKey...), append(l.indexData, data...)
+			l.indexBlocks = append(l.indexBlocks, indexBlock{uint32(len(l.lastKeys)), uint32(len(l.indexData)), handle})
 		}
 	}
+	// The copies have no spare capacity.
+	l.lastKeys, l.indexData, l.indexBlocks = slices.Clone(l.lastKeys), slices.Clone(l.indexData), slices.Clone(l.indexBlocks)
+	l.baseBytes += int64(len(l.lastKeys) + len(l.indexBlocks)*int(unsafe.Sizeof(indexBlock{})))
 	return nil
 }
 
-func (x *tableIndex) loadFilter(layout *sstable.Layout, maxResidentBytes int64) (err error) {
-	if handle, hasFilter := layout.FilterByName(filterBlockName); hasFilter {
-		var reader blockReader
-		encoded, err := reader.readBlock(x, handle)
-		if x.filter = decodeFilter(encoded); err != nil {
-			return err
-		}
-		if int64(len(encoded)) > max(maxResidentBytes, filterPageBytes) {
-			x.filter.releaseLines(handle.Offset)
-		}
-	} else if maxResidentBytes > 0 {
-		err = x.buildFilter(layout.Data)
+func (l *indexLoader) loadFilter(layout *sstable.Layout) error {
+	handle, hasFilter := layout.FilterByName(filterBlockName)
+	if !hasFilter {
+		return l.buildFilter(layout.Data)
 	}
-	x.sizeBytes = int64(len(x.filter.lines) + crc32.Size*len(x.filter.checksums))
+	var buffers blockReader // The filter keeps their memory.
+	encoded, err := buffers.readBlock(l.file, l.checksumType, handle)
+	l.filter = decodeFilter(encoded)
+	l.filter.addPageChecksums(handle.Offset)
+	l.baseBytes += int64(crc32.Size * len(l.filter.checksums))
 	return err
 }
 
-func (x *tableIndex) loadDeletedKeys(table *sstable.Reader) error {
+// buildFilter reads the keys of a table without a filter. Earlier releases wrote none in the last level.
+func (l *indexLoader) buildFilter(dataBlocks []block.HandleWithProperties) error {
+	const bitsPerKey = 10
+	writer := bloom.FilterPolicy(bitsPerKey).NewWriter(pebble.TableFilter)
+	for _, handle := range dataBlocks {
+		if _, err := l.openBlock(handle.Handle); err != nil {
+			return err
+		}
+		for record := l.buffers.iterator.First(); record != nil; record = l.buffers.iterator.Next() {
+			writer.AddKey(record.K.UserKey)
+		}
+	}
+	l.filter = decodeFilter(writer.Finish(nil))
+	return nil
+}
+
+func (l *indexLoader) loadDeletedRanges(table *sstable.Reader) error {
 	iterator, err := table.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
 	if err != nil || iterator == nil {
 		return err
 	}
 	defer iterator.Close()
+	var deleted WrittenKeys
 	span, err := iterator.First()
 	for ; span != nil; span, err = iterator.Next() {
-		if count := len(x.deletedRanges); count == 0 || bytes.Compare(x.deletedRanges[count-1].last, span.Start) < 0 {
-			x.deletedRanges = append(x.deletedRanges, KeyRange{})
-			x.sizeBytes += int64(deletedRangeBytes + len(span.Start) + len(span.End))
-		}
-		x.deletedRanges[len(x.deletedRanges)-1].AddKeys(span.Start, span.End)
+		deleted.AddRange(span.Start, span.End)
+	}
+	l.deletedRanges = slices.Clone(mergeRanges(deleted.ranges))
+	for _, merged := range l.deletedRanges {
+		l.baseBytes += int64(int(unsafe.Sizeof(merged)) + len(merged.first) + len(merged.last))
 	}
 	return err
 }

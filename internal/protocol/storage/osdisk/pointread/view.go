@@ -2,7 +2,6 @@ package pointread
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -11,52 +10,30 @@ import (
 	"github.com/nivara-health/quorate/internal/library/prefetch"
 )
 
-// KeyRange is the smallest closed interval that contains some keys. The zero value is empty.
-type KeyRange struct{ first, last []byte }
-
-// AddKeys extends r to contain [first, last]. It copies its arguments, which must not be empty.
-func (r *KeyRange) AddKeys(first, last []byte) {
-	if r.isEmpty() || bytes.Compare(first, r.first) < 0 {
-		r.first = append(r.first[:0], first...)
-	}
-	if bytes.Compare(last, r.last) > 0 {
-		r.last = append(r.last[:0], last...)
-	}
-}
-
-func (r *KeyRange) isEmpty() bool { return r.last == nil }
-
-// compareWithKey returns -1 if r ends before key, 1 if it begins after key, and 0 if it contains key.
-func (r *KeyRange) compareWithKey(key []byte) int {
-	if bytes.Compare(r.last, key) < 0 {
-		return -1
-	}
-	return max(bytes.Compare(r.first, key), 0)
-}
-
 type table struct {
-	number uint64
-	name   string
-	// keys includes the table's range deletions.
-	keys KeyRange
-	// endKey is the least key above the table. That is keys.last if it is only the end of a range deletion.
-	endKey      []byte
-	minSequence pebble.SeqNum
-	// isInLastLevel is as of the first view with the table.
-	isInLastLevel bool
+	// The table's keys and range deletions lie from firstKey to before endKey.
+	firstKey, endKey []byte
+	minSequence      pebble.SeqNum
 	// index is nil until the table is loaded.
 	index atomic.Pointer[tableIndex]
+	// isLoadRequested is true while a loader has the table, or will take it.
+	isLoadRequested atomic.Bool
+
+	number uint64
+	file   tableFile
+	// lastListing is the last value of Reader.listingCount that had the table.
+	lastListing uint64
+	usage       tableUsage
 }
 
-func newTable(info *pebble.SSTableInfo, isInLastLevel bool) *table {
+func newTable(info *pebble.SSTableInfo, files *fileSet, path string) *table {
 	endKey := info.Largest.UserKey
 	if !info.Largest.IsExclusiveSentinel() {
 		endKey = slices.Concat(endKey, []byte{0})
 	}
 	return &table{
-		number: uint64(info.BackingSSTNum), name: info.BackingSSTNum.String() + ".sst",
-		keys: KeyRange{info.Smallest.UserKey, info.Largest.UserKey}, endKey: endKey,
-		minSequence: info.SmallestSeqNum, isInLastLevel: isInLastLevel,
+		firstKey: info.Smallest.UserKey, endKey: endKey, minSequence: info.SmallestSeqNum,
+		number: uint64(info.BackingSSTNum), file: tableFile{set: files, path: path},
 	}
 }
 
@@ -64,7 +41,7 @@ func (t *table) compareWithKey(key []byte) int {
 	if bytes.Compare(t.endKey, key) <= 0 {
 		return -1
 	}
-	return max(bytes.Compare(t.keys.first, key), 0)
+	return max(bytes.Compare(t.firstKey, key), 0)
 }
 
 // maxStackCandidateCount exceeds the usual depth of level 0 and the levels below it.
@@ -72,11 +49,18 @@ const maxStackCandidateCount = 32
 
 // view is an immutable list of a database's tables. A compaction changes no value, so it leaves a view correct.
 type view struct {
-	epoch           uint64
-	unflushedWrites []unflushedWrite
-	levelZero       overlapIndex
+	// A view that is not complete decides nothing.
+	isComplete bool
+	// unflushed contain the keys in the memtables.
+	unflushed   []*keyGeneration
+	maxSequence pebble.SeqNum
+	levelZero   overlapIndex
 	// lowerLevels are those that have tables. The tables of each are disjoint and ascending.
 	lowerLevels [][]*table
+}
+
+func (v *view) mayBeUnflushed(key []byte, hash uint32) bool {
+	return slices.ContainsFunc(v.unflushed, func(g *keyGeneration) bool { return g.mayContainKey(key, hash) })
 }
 
 // listCandidates appends the tables whose ranges contain key, and that have a record up
@@ -104,32 +88,10 @@ func prefetchFilters(candidates []*table, hash uint32) {
 	lines := buffer[:0]
 	for _, candidate := range candidates {
 		if index := candidate.index.Load(); index != nil && index.filter.lines != nil {
-			lines = append(lines, &index.filter.lines[index.filter.getLineOffset(hash)])
+			lines = append(lines, &index.filter.getResidentLine(hash)[0])
 		}
 	}
 	for _, line := range lines {
 		prefetch.LoadLine(line)
 	}
-}
-
-// findValue implements Reader.Get. It returns an unloaded table if that prevents a decision.
-func (v *view) findValue(key []byte) (value []byte, isDecided bool, unloaded *table) {
-	for index := range v.unflushedWrites {
-		if v.unflushedWrites[index].keys.compareWithKey(key) == 0 {
-			return nil, false, nil
-		}
-	}
-	var buffer [maxStackCandidateCount]*table
-	candidates, hash := v.listCandidates(buffer[:0], key, math.MaxUint64), hashFilterKey(key)
-	prefetchFilters(candidates, hash)
-	for _, candidate := range candidates {
-		index := candidate.index.Load()
-		if index == nil {
-			return nil, false, candidate
-		}
-		if value, result := index.findRecord(key, hash); result != recordAbsent {
-			return value, result == recordFound, nil
-		}
-	}
-	return nil, true, nil
 }

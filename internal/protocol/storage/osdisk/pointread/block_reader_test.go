@@ -26,17 +26,18 @@ func TestBlockReaderKeepsOnlyItsLastIntactBlock(t *testing.T) {
 	f.ingestChange(change{rows: map[int][]byte{1: []byte("second")}})
 	f.requireValue(0, "first")
 	f.requireValue(1, "second")
-	getIndex := func(keyIndex int) *tableIndex {
-		return f.view.Load().listCandidates(nil, formatKey(keyIndex), math.MaxUint64)[0].index.Load()
+	getTable := func(keyIndex int) *table {
+		return f.view.Load().listCandidates(nil, formatKey(keyIndex), math.MaxUint64)[0]
 	}
-	index, otherIndex := getIndex(0), getIndex(1)
-	file, handle := &countingFile{File: index.file}, index.indexBlocks[0].handle
-	index.file = file
+	first, other := getTable(0), getTable(1)
+	index, file := first.index.Load(), &countingFile{File: first.file.kept}
+	handle := index.indexBlocks[0].handle
+	first.file.kept = file
 
 	var reader blockReader
-	expected := bytes.Clone(index.indexBlocks[0].data)
+	expected := bytes.Clone(index.indexData)
 	requireBlock := func(expectedReadCount int) {
-		data, err := reader.readBlock(index, handle)
+		data, err := reader.readBlock(&first.file, index.checksumType, handle)
 		require.NoError(t, err)
 		require.Equal(t, expected, data)
 		require.Equal(t, expectedReadCount, file.readCount)
@@ -44,11 +45,11 @@ func TestBlockReaderKeepsOnlyItsLastIntactBlock(t *testing.T) {
 	requireBlock(1)
 	requireBlock(1)
 
-	_, err := reader.readBlock(index, block.Handle{Offset: handle.Offset - 1, Length: handle.Length})
+	_, err := reader.readBlock(&first.file, index.checksumType, block.Handle{Offset: handle.Offset - 1, Length: handle.Length})
 	require.Error(t, err)
 	requireBlock(3)
 
-	_, err = reader.readBlock(otherIndex, handle)
+	_, err = reader.readBlock(&other.file, index.checksumType, handle)
 	require.Error(t, err, "the other table's index block has another offset")
 	requireBlock(4)
 }
