@@ -105,8 +105,12 @@ func (c *Client) ListTokens(ctx context.Context) ([]Token, error) {
 }
 
 // RevokeToken revokes a token for good at the node at nodeURL, or at any node if nodeURL is empty.
-func (c *Client) RevokeToken(ctx context.Context, nodeURL, tokenID string) (revocation Revocation, err error) {
-	path := "/v1/tokens/" + url.PathEscape(tokenID) + "/revoke"
+func (c *Client) RevokeToken(ctx context.Context, nodeURL, tokenID string) (Revocation, error) {
+	return c.postRevocation(ctx, nodeURL, tokenID, "")
+}
+
+func (c *Client) postRevocation(ctx context.Context, nodeURL, tokenID, query string) (revocation Revocation, err error) {
+	path := "/v1/tokens/" + url.PathEscape(tokenID) + "/revoke" + query
 	err = c.callHTTP(ctx, httpCall{method: http.MethodPost, nodeURL: nodeURL, path: path, id: c.NewCommandID()}, &revocation)
 	return revocation, err
 }

@@ -221,7 +221,7 @@ type PartitionStatus struct {
 	// Expiries lists the modules that have an expiry floor.
 	Expiries []Expiry `json:"expiries,omitempty"`
 	Indexes  []Index  `json:"indexes,omitempty"`
-	// BlockedJobRunCount counts the unpaused runs of jobs that the active version of their module cannot continue.
+	// BlockedJobRunCount counts the unpaused runs of jobs that the active version of their module cannot continue, or whose caller is held.
 	BlockedJobRunCount uint32 `json:"blocked_job_run_count,omitempty"`
 	// OverdueVisitCount counts the failing visits of jobs for which their runs no longer wait.
 	OverdueVisitCount uint64 `json:"overdue_visit_count,omitempty"`

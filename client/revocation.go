@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,8 +17,37 @@ var ErrRevocationUnarchived = errors.New("the nodes refuse the token, but the ar
 
 // RevokeTokenEverywhere revokes a token through the control group. Unless more than half of the nodes then
 // confirm it, it tells each node. Its error names the nodes that may still accept the token, or is ErrRevocationUnarchived.
+// From protocol 6, each partition then holds the token's deferred work, as HoldCaller does.
 func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) error {
-	revocation, err := c.RevokeToken(ctx, "", tokenID)
+	return c.revokeEverywhere(ctx, tokenID, "")
+}
+
+// RevokeTokenKeepingWork is RevokeTokenEverywhere without the hold, for a token that nobody has misused.
+func (c *Client) RevokeTokenKeepingWork(ctx context.Context, tokenID string) error {
+	return c.revokeEverywhere(ctx, tokenID, "?keep_work=true")
+}
+
+// HoldCaller keeps partition from running the timers, sends and jobs that a token's name, or an OIDC subject, has set off until now.
+// tenant may be empty. Call it for every partition. It returns once a restore would keep the hold.
+func (c *Client) HoldCaller(ctx context.Context, partition int, subject, tenant string) error {
+	return c.postCallerAction(ctx, partition, "hold", subject, tenant)
+}
+
+// ReleaseCaller reverses HoldCaller, or the hold of a revocation. It fails with CodeNotFound if there never was one.
+func (c *Client) ReleaseCaller(ctx context.Context, partition int, subject, tenant string) error {
+	return c.postCallerAction(ctx, partition, "release", subject, tenant)
+}
+
+func (c *Client) postCallerAction(ctx context.Context, partition int, action, subject, tenant string) error {
+	if err := c.Connect(ctx); err != nil {
+		return err
+	}
+	path := fmt.Sprintf("/v1/partitions/%d/callers/%s?%s", partition, action, url.Values{"subject": {subject}, "tenant": {tenant}}.Encode())
+	return c.callHTTP(ctx, httpCall{method: http.MethodPost, path: path, id: c.NewCommandID()}, &struct{}{})
+}
+
+func (c *Client) revokeEverywhere(ctx context.Context, tokenID, query string) error {
+	revocation, err := c.postRevocation(ctx, "", tokenID, query)
 	if err != nil || revocation.Complete {
 		return err
 	}
@@ -36,7 +67,7 @@ func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) erro
 	var requests sync.WaitGroup
 	for index, member := range status.Nodes {
 		requests.Go(func() {
-			if answer, err := c.RevokeToken(ctx, member.URL, tokenID); err != nil {
+			if answer, err := c.postRevocation(ctx, member.URL, tokenID, query); err != nil {
 				failures[index] = fmt.Errorf("node %s may accept the token until it reaches the control group: %w", member.ID, err)
 			} else if !answer.Unarchived {
 				isArchived.Store(true)

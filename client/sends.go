@@ -17,7 +17,7 @@ type SendQueue struct {
 	NextDue time.Time `json:"next_due,omitzero"`
 	// DiscardedCount are the blocked and failed commands that an operator has dropped.
 	DiscardedCount uint64 `json:"discarded_count"`
-	// BlockedCount are the queued commands that no deployed version can run yet.
+	// BlockedCount are the queued commands that no deployed version can run yet, or whose caller is held.
 	BlockedCount  uint64 `json:"blocked_count"`
 	BlockedReason string `json:"blocked_reason,omitempty"`
 	// FailedCount are the queued commands whose last run ended in a panic, an error or an exhausted limit,

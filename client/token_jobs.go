@@ -12,7 +12,7 @@ import (
 const maxConcurrentPauseCount = 32
 
 // PauseJobsOfToken pauses the jobs that were started under the name and tenant of a token, and that can still have a run.
-// A job keeps the roles of its caller, so it outlives a revocation without this. It returns those that it has paused, also with an error.
+// Below protocol 6, a job outlives a revocation without this. It returns those that it has paused, also with an error.
 func (c *Client) PauseJobsOfToken(ctx context.Context, tokenID string) (paused []JobKey, _ error) {
 	keys, err := c.listActiveJobsOfToken(ctx, tokenID)
 	failures, semaphore := make([]error, len(keys)), make(chan struct{}, maxConcurrentPauseCount)

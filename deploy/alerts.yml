@@ -147,7 +147,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The active version of a module cannot continue a job's run."
+          summary: "The active version of a module cannot continue a job's run, or its caller is held."
           runbook: docs/operating/runbook.md#blocked-jobs
       - alert: QuorateJobVisitsOverdue
         expr: max by (job) (quorate_job_visits_overdue) > 0

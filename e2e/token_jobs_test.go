@@ -10,7 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
-func TestRevocationPausesOnlyTheJobsOfItsToken(t *testing.T) {
+func TestRevocationHoldsOnlyTheJobsOfItsToken(t *testing.T) {
 	t.Parallel()
 	c := startJobCluster(t, 1, localcluster.Options{NodeCount: 1})
 	tokenIDs := map[string]string{}
@@ -26,10 +26,10 @@ func TestRevocationPausesOnlyTheJobsOfItsToken(t *testing.T) {
 		tokenIDs[name] = token.ID
 	}
 	c.runCommand(0, "token", "revoke", tokenIDs["rotated"], "--keep-jobs")
-	require.Contains(t, c.runCommand(0, "token", "revoke", tokenIDs["stolen"]).stdout, "Paused its job billing audit stolen.")
-	for name, expected := range map[string]client.JobState{"stolen": client.JobPaused, "rotated": client.JobScheduled} {
+	require.Contains(t, c.runCommand(0, "token", "revoke", tokenIDs["stolen"]).stdout, "Its timers, sends and jobs are held.")
+	for name, expected := range map[string]string{"stolen": `the work of caller "stolen" is held until 'quorate token release'`, "rotated": ""} {
 		job, err := c.Client.GetJob(t.Context(), client.JobKey{Module: "billing", Name: "audit", ID: name})
 		require.NoError(t, err)
-		require.Equal(t, expected, job.State)
+		require.Equal(t, expected, job.WaitingReason)
 	}
 }

@@ -5,13 +5,14 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -63,31 +64,67 @@ func init() {
 func main() {}
 `
 
-func TestRevocationEndsARecurringTimerOfItsToken(t *testing.T) {
+func TestRevocationHoldsARecurringTimerThroughAColdStartAndARestore(t *testing.T) {
 	t.Parallel()
-	const request, maxLateRunCount = `{"id": "c"}`, 3
-	cluster := startLocalCluster(t, localcluster.Options{NodeCount: 1, ReplicaCount: 1, PartitionCount: 1, ModuleDirectory: "../examples/transfers"})
-	deploySource(t, cluster, recurringTimerSource)
-	secret, token, err := cluster.Client.CreateToken(t.Context(), client.TokenRequest{Name: "stolen", Roles: []string{"submit", "bank:treasurer"}})
-	require.NoError(t, err)
-	holder, err := client.New(client.Config{URLs: []string{cluster.Nodes[0].URL}, Token: secret})
-	require.NoError(t, err)
-	t.Cleanup(holder.Close)
-	submitAccepted(t, holder, "recurring", "repeat", request)
-	require.NoError(t, newCommand(t, "token", "revoke", token.ID, "--cluster", cluster.GetClusterFilePath()).Run())
-
-	readRunCount := func() int {
+	c := startFeedCluster(t, localcluster.Options{NodeCount: 1, ReplicaCount: 1, PartitionCount: 2, ModuleDirectory: "../examples/transfers", ConfigureNode: func(node *config.Node) {
+		node.Backup = config.Backup{BlobStore: config.BlobStore{URL: ".", KeyFile: provision.DefaultBackupKeysName}, Interval: config.Duration(config.DefaultFullBackupInterval)}
+	}})
+	deploySource(t, c.Cluster, recurringTimerSource)
+	c.runCommand(0, "backup", "create", "--on-nodes")
+	tokenIDs := map[string]string{}
+	for _, name := range []string{"cli", "http", "kept"} {
+		secret, token, err := c.Client.CreateToken(t.Context(), client.TokenRequest{Name: name, Roles: []string{"submit", "bank:treasurer"}})
+		require.NoError(t, err)
+		holder, err := client.New(client.Config{URLs: []string{c.Nodes[0].URL}, Token: secret})
+		require.NoError(t, err)
+		submitAccepted(t, holder, "recurring", "repeat", fmt.Sprintf(`{"id": %q}`, name))
+		holder.Close()
+		tokenIDs[name] = token.ID
+	}
+	readRunCount := func(name string) int {
 		var counter struct{ Value int }
-		require.NoError(t, json.Unmarshal([]byte(queryJSON(t, cluster, "recurring", "get", request)), &counter))
+		require.NoError(t, json.Unmarshal([]byte(queryJSON(t, c.Cluster, "recurring", "get", fmt.Sprintf(`{"id": %q}`, name))), &counter))
 		return counter.Value
 	}
-	countAtRevocation := readRunCount()
-	knownbug.ExpectFailure(t, "revoked_token_keeps_timers", func() error {
-		for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
-			if lateRunCount := readRunCount() - countAtRevocation; lateRunCount > maxLateRunCount {
-				return fmt.Errorf("the timer ran %d times after the revocation, expected at most %d", lateRunCount, maxLateRunCount)
+	waitForRuns := func(name string) {
+		expectedCount := readRunCount(name) + 10
+		waitUntil(t, func() error {
+			if runCount := readRunCount(name); runCount < expectedCount {
+				return fmt.Errorf("the timer of %s has run %d times, expected %d", name, runCount, expectedCount)
 			}
+			return nil
+		})
+	}
+	c.runCommand(0, "token", "revoke", tokenIDs["kept"], "--keep-work")
+	require.NoError(t, c.Client.RevokeTokenEverywhere(t.Context(), tokenIDs["http"]))
+	waitUntil(t, func() error {
+		if sends := parseJSONLines[client.FailedSend](t, c.runCommand(0, "sends", "list", "--json").stdout); len(sends) != 1 {
+			return fmt.Errorf("the blocked sends are %+v, expected 1", sends)
 		}
 		return nil
 	})
+	c.runCommand(0, "token", "revoke", tokenIDs["cli"])
+	expectedCounts := []int{readRunCount("cli"), readRunCount("http")}
+	requireHeld := func() {
+		waitForRuns("kept")
+		require.Equal(t, expectedCounts, []int{readRunCount("cli"), readRunCount("http")})
+		require.Contains(t, c.runCommand(0, "status").stdout, "is held until 'quorate token release'")
+	}
+	requireHeld()
+	restart := func() {
+		require.NoError(t, localcluster.StartNodes(c.Nodes...))
+		require.NoError(t, c.WaitUntilServing(t.Context()))
+	}
+	localcluster.KillNodes(c.Nodes...)
+	restart()
+	requireHeld()
+	// The restored cluster has none of the tokens.
+	require.NoError(t, c.ReplaceWithRestore(t.Context(), []string{"--url", c.Directory, "--key-file", filepath.Join(c.Directory, provision.DefaultBackupKeysName)}))
+	restart()
+	requireHeld()
+
+	require.Contains(t, c.runCommand(1, "token", "release", "misspelled").stderr, "no caller with that name and tenant has been held")
+	c.runCommand(0, "token", "release", "cli")
+	waitForRuns("cli")
+	require.Equal(t, expectedCounts[1], readRunCount("http"))
 }

@@ -85,7 +85,7 @@ func printJobWarnings(partitions []client.PartitionStatus) {
 		pausedCount += partition.PausedJobCount
 	}
 	if blockedCount > 0 {
-		fmt.Println("A job waits for a version of its module that can run it; see 'quorate jobs list --unfinished'.")
+		fmt.Println("A job waits for a version of its module that can run it, or its caller is held; see 'quorate jobs list --unfinished'.")
 	}
 	if overdueCount > 0 {
 		fmt.Printf("Overdue visits of jobs: %d. Their runs have gone on without them; see 'quorate jobs list --unfinished' and 'jobs failures'.\n", overdueCount)

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -14,10 +13,12 @@ import (
 )
 
 type tokenCommand struct {
-	Create tokenCreateCommand `cmd:"" help:"Create a token, and print it."`
-	List   tokenListCommand   `cmd:"" help:"List the tokens."`
-	Rotate tokenRotateCommand `cmd:"" help:"Replace a token with a new one, and print that."`
-	Revoke tokenRevokeCommand `cmd:"" help:"Refuse a token from now on, and pause its jobs. A node that is cut off learns of it later; see docs/operating/security.md."`
+	Create  tokenCreateCommand  `cmd:"" help:"Create a token, and print it."`
+	List    tokenListCommand    `cmd:"" help:"List the tokens."`
+	Rotate  tokenRotateCommand  `cmd:"" help:"Replace a token with a new one, and print that."`
+	Revoke  tokenRevokeCommand  `cmd:"" help:"Refuse a token from now on, and hold its timers, sends and jobs. A node that is cut off learns of it later; see docs/operating/security.md."`
+	Hold    tokenHoldCommand    `cmd:"" help:"Hold the timers, sends and jobs that a caller has set off until now, as a revocation does."`
+	Release tokenReleaseCommand `cmd:"" help:"Let the held timers, sends and jobs of a caller run. Its tokens stay revoked."`
 }
 
 type newTokenFlags struct {
@@ -120,32 +121,6 @@ func formatTokenState(token client.Token) string {
 		return "valid until " + token.ExpiresAt.Format(time.RFC3339)
 	}
 	return "expired"
-}
-
-type tokenRevokeCommand struct {
-	ID       string `arg:"" help:"ID of the token, from 'token list'."`
-	KeepJobs bool   `help:"Do not pause the jobs that were started under the token's name, as after a routine rotation."`
-	clientFlags
-}
-
-func (c *tokenRevokeCommand) Run(ctx context.Context) error {
-	return c.useClient(func(clusterClient *client.Client) error {
-		revocationErr := clusterClient.RevokeTokenEverywhere(ctx, c.ID)
-		if revocationErr != nil && !errors.Is(revocationErr, client.ErrRevocationUnarchived) {
-			return revocationErr
-		}
-		if fmt.Printf("Revoked token %s.\n", c.ID); c.KeepJobs {
-			return revocationErr
-		}
-		paused, err := clusterClient.PauseJobsOfToken(ctx, c.ID)
-		for _, job := range paused {
-			fmt.Printf("Paused its job %s %s %s. 'quorate jobs resume' continues it, and 'quorate jobs cancel' ends it.\n", job.Module, job.Name, job.ID)
-		}
-		if err != nil {
-			err = fmt.Errorf("the token is revoked, but its jobs may still run, so repeat this command: %w", err)
-		}
-		return errors.Join(revocationErr, err)
-	})
 }
 
 type clusterActionsCommand struct {

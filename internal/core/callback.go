@@ -203,6 +203,7 @@ func (c *callbackRunner) runCallbackHandler(leaf *auditlog.LeafInput, target *ca
 	} else {
 		leaf.Outcome = c.runner.RunHandler(c.prepareCall(target, intent), nil, leaf.UnixNanos, leaf.Seed)
 	}
+	leaf.Outcome = c.refuseHeldEffects(intent, leaf.Outcome)
 	isCommitted := leaf.Outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && leaf.Outcome.Rejection == nil
 	if !isCommitted {
 		intent.State = wire.IntentState_INTENT_STATE_CALLBACK_FAILED

@@ -103,6 +103,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	m.holds.Load()
 	m.waiters.Load()
 	m.jobs.Runs.Load()
+	m.sends.Callers.Load()
 	positionsErr := m.channels.Load()
 	return m, errors.Join(m.Err(), positionsErr, treeErr)
 }

@@ -48,6 +48,9 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT && version.EscalatedEvents.AppliesAt(o.metadata.Version) {
 		return o.callbacks.escalateEvent(operation.Gateway, operation.Key, operation.AnnouncedOutcome)
 	}
+	if operation.Action == wire.EffectAction_EFFECT_ACTION_HOLD_CALLER && len(operation.OperationId) == 0 {
+		return o.changeCallerHold(operation)
+	}
 	identity := state.RequestIdentity{
 		ID:       operation.OperationId,
 		DedupKey: state.MakeDedupKey(operation.OperationId, ""),
@@ -89,6 +92,10 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 		if refusal := o.jobs.Owner.ApplyAction(operation.Action, operation.Key); refusal.Code != wire.Code_CODE_OK {
 			return refusal
 		}
+	case wire.EffectAction_EFFECT_ACTION_HOLD_CALLER, wire.EffectAction_EFFECT_ACTION_RELEASE_CALLER:
+		if refusal := o.changeCallerHold(operation); refusal.Code != wire.Code_CODE_OK {
+			return refusal
+		}
 	case wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS:
 		if refusal := o.sends.DiscardSends(operation.Key); refusal.Code != wire.Code_CODE_OK {
 			return refusal
@@ -104,6 +111,13 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, 
 		Kind: audit.KindOperation, CodeHash: make([]byte, len(audit.Hash{})), Seed: o.entry.DeriveSeed(),
 		UnixNanos: o.metadata.LogUnixNanos,
 	})
+}
+
+func (o *operationRunner) changeCallerHold(operation *wire.EffectOperation) (refusal state.Result) {
+	if refusal = o.sends.Callers.ApplyOperation(operation); refusal.Code == wire.Code_CODE_OK {
+		o.jobs.Owner.RecordCallerHold()
+	}
+	return refusal
 }
 
 // checkRevision returns the zero Result unless the cluster knows something about intent that the operator has not seen.

@@ -4,6 +4,8 @@ package core
 // or that the runtime has ended, stays in the outbox, and the send queue holds a reference to it.
 
 import (
+	"cmp"
+
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -44,6 +46,21 @@ func (c *callbackRunner) settleCallback(
 	c.entry.Budget.ChargeRun(c.entry.Budget.GetCallbackClass(), outcome, c.runner.GetConsumedFuel())
 	if rejection := outcome.Rejection; execution.IsRuntimeRejection(rejection.GetCode()) {
 		c.sends.ScheduleRetry(c.sends.NewCallbackReference(outbox.GetIntentKey(intent), module, failure), rejection)
+	}
+}
+
+// refuseHeldEffects returns outcome, of the callback of intent, unless it emits an effect for a caller that is held.
+func (c *callbackRunner) refuseHeldEffects(intent *wire.Intent, outcome *corepb.Outcome) *corepb.Outcome {
+	if len(outcome.Intents) == 0 {
+		return outcome
+	}
+	err := c.sends.Callers.CheckCaller(intent.Caller, cmp.Or(sendqueue.GetOriginTime(intent.CausePeriods), intent.CreatedUnixNanos))
+	if err == nil {
+		return outcome
+	}
+	return &corepb.Outcome{
+		Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, UnixNanos: outcome.UnixNanos,
+		Rejection: &wire.Rejection{Code: execution.RejectionHandlerError, Message: err.Error()},
 	}
 }
 

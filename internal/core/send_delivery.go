@@ -98,10 +98,11 @@ func (d *sendDeliverer) dispatchSend(send *corepb.Send) {
 	case send == nil || d.store.Err() != nil:
 	case len(send.IntentKey) > 0:
 		d.callbacks.resumeCallback(send)
-	case send.JobControl != nil && !d.isDiscarded(send):
-		d.jobs.Owner.ApplyControl(send)
 	case send.JobVisit != nil:
 		d.resumeVisit(send)
+	case d.blockIfHeld(send):
+	case send.JobControl != nil && !d.isDiscarded(send):
+		d.jobs.Owner.ApplyControl(send)
 	case d.mustDelaySends(sendqueue.GetBudgetKey(send.Command.Module, send)):
 		// Only a send of protocol 1 leaves a queue while its module is throttled.
 		d.sends.QueueSend(send)
@@ -112,8 +113,21 @@ func (d *sendDeliverer) dispatchSend(send *corepb.Send) {
 	}
 }
 
+// blockIfHeld reports whether it has queued send again, because its caller is held.
+func (d *sendDeliverer) blockIfHeld(send *corepb.Send) bool {
+	err := d.sends.Callers.CheckCaller(send.Caller, sendqueue.GetOriginTime(send.CausePeriods))
+	if err == nil || d.isDiscarded(send) {
+		return false
+	}
+	d.sends.EndWait(send.Command.Id)
+	d.sends.BlockSend(send, err)
+	return true
+}
+
+// isDiscarded is false for the timer of a job's next run, which only the job's cancellation ends.
 func (d *sendDeliverer) isDiscarded(send *corepb.Send) bool {
-	return send.Failure != nil && d.sends.IsDiscarded(send.Command, send.Failure.FirstUnixNanos+1)
+	isJobTimer := send.JobControl != nil && send.JobControl.Start == nil && !send.JobControl.IsCancellation
+	return send.Failure != nil && !isJobTimer && d.sends.IsDiscarded(send.Command, send.Failure.FirstUnixNanos+1)
 }
 
 func (d *sendDeliverer) deliverSend(send *corepb.Send) {

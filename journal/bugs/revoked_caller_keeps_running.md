@@ -9,6 +9,4 @@
 **Fix.** `token revoke` pauses and lists the jobs with the token's name and tenant, unless `--keep-jobs` is given. A pause can be undone, and a restore keeps it. The node does not do it, since a revocation must work without any partition, and a caller names no token.
 It reads the whole list of jobs, but only if some module version has one. Timers, and a start that is still in flight, are not stopped.
 
-**Test.** `TestRevocationPausesOnlyTheJobsOfItsToken` in `e2e`.
-
-**Open part,** `revoked_token_keeps_timers`. A timer runs exactly once, and a caller names no token, so ending a chain of timers needs a replicated list of revoked callers and a state for held timers. `TestRevocationEndsARecurringTimerOfItsToken` in `e2e` is the expected failure.
+Protocol 6 [holds all such work](revoked_token_keeps_timers.md) instead.

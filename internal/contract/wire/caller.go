@@ -58,6 +58,14 @@ func (c Caller) GetTenant() []byte {
 	return tenant
 }
 
+// FormatCallerKey identifies the callers with subject and tenant, whatever their roles.
+func FormatCallerKey(subject, tenant string) string {
+	if tenant == "" {
+		return subject
+	}
+	return subject + " of " + tenant
+}
+
 // HasTenant reports whether the caller is limited to one tenant.
 func (c Caller) HasTenant() bool { return len(c.GetTenant()) > 0 }
 

@@ -135,6 +135,7 @@ var errRejected = errors.New("rejected")
 
 // Invoke implements execution.Program. The callback increments row "applied"
 // or "declined" of its entity, or "PREVIOUS>STATUS" for a tracked payment, and fails while row "broken" exists.
+// It emits another effect for the entity a/chained.
 func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (execution.Outcome, error) {
 	if p.version == expiringVersion && invocation.HandlerIndex == expiryHandlerIndex {
 		return runExpiryHandler(invocation, host)
@@ -153,6 +154,9 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 			row = request.PreviousStatus + ">" + request.Status
 		}
 		script = fmt.Sprintf("add:%s:%s absent:%[1]s:broken", request.EntityId, row)
+		if request.EntityId == "a/chained" {
+			script += fmt.Sprintf(" emit:%s:next", request.EntityId)
+		}
 		if len(request.Body) > 0 {
 			script += fmt.Sprintf(" put:%s:body:%s", request.EntityId, request.Body)
 		}

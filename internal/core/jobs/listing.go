@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -52,7 +53,7 @@ func (o *Owner) findWaitingReason(record *corepb.JobRecord, isHoldingPayments bo
 	}
 	job, err := findRunnableJob(o.Modules.GetActiveVersion(key.Module), record.Specification, o.base.Metadata.Version)
 	if err == nil {
-		err = o.checkSource(job, record.Specification)
+		err = cmp.Or(o.checkCaller(record.Specification), o.checkSource(job, record.Specification))
 	}
 	switch {
 	case err != nil:

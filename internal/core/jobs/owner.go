@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/core/sendqueue"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
@@ -20,7 +21,7 @@ import (
 
 const (
 	// MaxRunCount bounds a module's unfinished runs without a tenant, and separately those with one. Each tenant has at most one.
-	// With version.JobWaitLists, a paused run counts only for its tenant, and resumes even if the module then has more.
+	// With version.JobWaitLists, a paused or held run counts only for its tenant, and resumes even if the module then has more.
 	MaxRunCount = 16
 	// Without version.JobWaitLists, a run that would exceed these limits is tried again after a quarter of its wait, within these bounds.
 	minAdmissionDelayNanos = 200 * state.NanosPerMillisecond
@@ -92,6 +93,9 @@ func (o *Owner) ApplyControl(send *corepb.Send) {
 		o.cancelJob(record)
 	case control.Start != nil && record == nil:
 		options := control.Start.GetOptions()
+		if version.CallerHolds.AppliesAt(o.base.Metadata.Version) {
+			control.Start.OriginUnixNanos = sendqueue.GetOriginTime(send.CausePeriods)
+		}
 		record = &corepb.JobRecord{Specification: control.Start, StartHash: hashStart(send), CausePeriods: send.CausePeriods, Status: &wire.JobStatus{
 			Key: control.Key, RowsPerSecond: getRowsPerSecond(options), IntervalNanos: options.GetIntervalNanos(),
 			NextDueUnixNanos: cmp.Or(options.GetStartUnixSeconds()*state.NanosPerSecond, send.DueUnixNanos),
@@ -104,6 +108,9 @@ func (o *Owner) ApplyControl(send *corepb.Send) {
 		return
 	case record.Status.IsPaused:
 		record.IsOverdue = true
+	case o.checkCaller(record.Specification) != nil:
+		o.Sends.BlockSend(send, o.checkCaller(record.Specification))
+		return
 	case o.admitsRun(placement.ParseJobKey(control.Key)):
 		o.beginRun(record)
 	case version.JobWaitLists.AppliesAt(o.base.Metadata.Version):
@@ -162,13 +169,17 @@ func (o *Owner) admitsRun(added placement.JobKey) bool {
 	if version.JobWaitLists.AppliesAt(o.base.Metadata.Version) && listBlockingRuns(runningKeys, added) != nil {
 		runningKeys = slices.DeleteFunc(runningKeys, func(text string) bool {
 			running := placement.ParseJobKey(text)
-			return running.Module == added.Module && (added.Tenant == "" || running.Tenant != added.Tenant) && o.isJobPaused(text)
+			return running.Module == added.Module && (added.Tenant == "" || running.Tenant != added.Tenant) && o.isJobSuspended(text)
 		})
 	}
 	return listBlockingRuns(runningKeys, added) == nil
 }
 
-func (o *Owner) isJobPaused(key string) bool { return o.readRecord(key).GetStatus().GetIsPaused() }
+// isJobSuspended reports whether a job is paused, or its caller is held.
+func (o *Owner) isJobSuspended(key string) bool {
+	record := o.readRecord(key)
+	return record != nil && (record.Status.IsPaused || o.checkCaller(record.Specification) != nil)
+}
 
 // postponeRun queues the timer of a run that exceeds a limit. The blocking jobs yield until it
 // is due: one whose runs outlast its interval would otherwise take its slot back each time.

@@ -41,7 +41,8 @@ type Run struct {
 	isChanged bool
 	// batch is nil, or has the remaining rows of the stored JobBatch.
 	batch *candidateBatch
-	// job and jobErr cache findRunnableJob for version and protocolVersion.
+	// job and jobErr cache findRunnableJob and checkCaller for version, protocolVersion and holdRevision.
+	holdRevision    uint64
 	version         *modules.Version
 	protocolVersion uint32
 	job             *schema.Job
@@ -145,19 +146,26 @@ func findRunnableJob(active *modules.Version, specification *corepb.JobSpecifica
 	return job, job.AuthorizeCaller(specification.Caller, protocolVersion)
 }
 
+// checkCaller returns an error while the caller that has started a job is held.
+func (e *environment) checkCaller(specification *corepb.JobSpecification) error {
+	return e.Sends.Callers.CheckCaller(specification.Caller, specification.OriginUnixNanos)
+}
+
 // IsCancelled reports whether the pending visits of r are to be dropped.
 func (r *Run) IsCancelled() bool { return r.progress.Directive.IsCancelled }
 
-// CanVisit reports whether r is neither paused nor cancelled, and the active version can run it.
+// CanVisit reports whether r is neither paused, cancelled nor held, and the active version can run it.
 func (r *Run) CanVisit() bool {
-	if active := r.Modules.GetActiveVersion(r.key.Module); active != r.version || active == nil || r.protocolVersion != r.base.Metadata.Version {
-		r.version, r.protocolVersion = active, r.base.Metadata.Version
+	active, holdRevision := r.Modules.GetActiveVersion(r.key.Module), r.Sends.Callers.GetRevision()
+	if active != r.version || active == nil || r.protocolVersion != r.base.Metadata.Version || r.holdRevision != holdRevision {
+		r.version, r.protocolVersion, r.holdRevision = active, r.base.Metadata.Version, holdRevision
 		r.job, r.jobErr = findRunnableJob(active, r.start.Specification, r.protocolVersion)
+		r.jobErr = cmp.Or(r.jobErr, r.checkCaller(r.start.Specification))
 	}
 	return r.jobErr == nil && !r.progress.Directive.IsPaused && !r.IsCancelled()
 }
 
-// CountBlockedRuns counts the runs that wait for a deployment.
+// CountBlockedRuns counts the runs that wait for a deployment, or for the release of their caller.
 func (t *Runs) CountBlockedRuns() (runCount uint32) {
 	for _, run := range t.list {
 		if !run.CanVisit() && !run.progress.Directive.IsPaused && !run.IsCancelled() {

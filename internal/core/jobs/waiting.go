@@ -113,13 +113,25 @@ func (o *Owner) advanceTenant(key placement.JobKey) {
 	}
 }
 
+// RecordCallerHold gives the slots of the runs that a hold has suspended to those that wait.
+func (o *Owner) RecordCallerHold() {
+	for _, text := range o.readState().RunningKeys {
+		o.fillSlots(placement.ParseJobKey(text))
+	}
+}
+
 // fillSlots follows the end or the pause of the run of freed. It begins the waiting runs for which its set has a slot.
 func (o *Owner) fillSlots(freed placement.JobKey) {
 	slotList := o.getSlotList(freed)
 	for text := slotList.getFirstKey(); text != "" && o.admitsRun(placement.ParseJobKey(text)); text = slotList.getFirstKey() {
+		record := o.readRecord(text)
+		if o.checkCaller(record.Specification) != nil {
+			o.removeWaitingRun(text)
+			o.queueTimer(record, 0)
+			continue
+		}
 		slotList.removeKey(text)
 		o.getTenantList(placement.ParseJobKey(text)).removeKey(text)
-		record := o.readRecord(text)
 		o.beginRun(record)
 		o.storeRecord(record)
 	}

@@ -58,7 +58,8 @@ func HasSubqueues(metadata *corepb.Metadata) bool {
 
 // Queue stores the sends that wait for their due time or for a retry. It writes Metadata.sends.
 type Queue struct {
-	Budget sendBudget
+	Budget  sendBudget
+	Callers CallerHolds
 
 	partition group.ID
 	metadata  *corepb.Metadata
@@ -73,7 +74,7 @@ type Queue struct {
 func New(base state.Base, versions *modules.Table, locks *holds.Table) Queue {
 	return Queue{
 		partition: base.Partition, metadata: base.Metadata, store: base.Store, locator: base.Locator, entry: base.Entry,
-		modules: versions, holds: locks,
+		modules: versions, holds: locks, Callers: CallerHolds{metadata: base.Metadata, store: base.Store},
 	}
 }
 
@@ -182,7 +183,7 @@ func (q *Queue) FireTimer(reference *corepb.Send) *corepb.Send {
 	return send
 }
 
-// BlockSend postpones a send that no version can take, because of cause.
+// BlockSend postpones a send that no version can take, or whose caller is held, because of cause.
 func (q *Queue) BlockSend(send *corepb.Send, cause error) {
 	command := send.Command
 	// From protocol 3, only dispatchSend discards, by the time of the first failure: a send may be long overdue before that.

@@ -127,10 +127,11 @@ var keyFamilies = [256][]KeyFamily{
 	FinishedKeysPrefix: {{Classification: kept}},
 
 	// A closed parent forwards its sends when they are due, and a closed partition 0 still directs the jobs.
-	SendPrefix:     {{Classification: kept}},
-	SubqueuePrefix: {{Classification: kept}},
-	DiscardPrefix:  {{Classification: mirrored}},
-	JobPrefix:      {{Classification: kept}},
+	SendPrefix:       {{Classification: kept}},
+	SubqueuePrefix:   {{Classification: kept}},
+	DiscardPrefix:    {{Classification: mirrored}},
+	CallerHoldPrefix: {{Classification: mirrored}},
+	JobPrefix:        {{Classification: kept}},
 
 	// Transactions and reference tables.
 	HoldPrefix:      {{Classification: drained}},

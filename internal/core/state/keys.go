@@ -17,6 +17,7 @@ const (
 	DependentPrefix     = 'E'                    // module, kind, row key -> see package expiry; 0, entity -> AwaitedTimes
 	FinishedKeysPrefix  = 'F'                    // log time, log index -> RowFormat, the wire.FinishedKey of each intent that the entry has finished
 	GatewayConfigsKey   = 'G'                    // -> log time, Entry.gateway_configs
+	CallerHoldPrefix    = 'H'                    // wire.FormatCallerKey -> RowFormat, end of the held origins or 0, time of the last revocation
 	IndexStatePrefix    = 'I'                    // index ID -> IndexState
 	IndexEntryPrefix    = 'J'                    // index ID, index key, entity ID, 0, row key -> RowFormat
 	ListingPrefix       = 'K'                    // gateway, 0, index -> wire.ListingSegment

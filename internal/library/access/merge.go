@@ -34,11 +34,11 @@ func Merge(set, updates []*wire.Credential) (merged, changed []*wire.Credential)
 		}
 		existing := merged[index]
 		expiresEarlier := update.ExpiresUnixNanos != 0 && (existing.ExpiresUnixNanos == 0 || update.ExpiresUnixNanos < existing.ExpiresUnixNanos)
-		if !expiresEarlier && (existing.Revoked || !update.Revoked) {
+		if !expiresEarlier && (existing.Revoked || !update.Revoked) && update.RevocationUnixNanos <= existing.RevocationUnixNanos {
 			continue
 		}
 		restricted := Clone(existing)
-		restricted.Revoked = existing.Revoked || update.Revoked
+		restricted.Revoked, restricted.RevocationUnixNanos = existing.Revoked || update.Revoked, max(existing.RevocationUnixNanos, update.RevocationUnixNanos)
 		if expiresEarlier {
 			restricted.ExpiresUnixNanos = update.ExpiresUnixNanos
 		}
@@ -52,5 +52,6 @@ func Clone(credential *wire.Credential) *wire.Credential {
 	return &wire.Credential{
 		TokenHash: credential.TokenHash, Name: credential.Name, Roles: credential.Roles, Modules: credential.Modules,
 		CreatedUnixNanos: credential.CreatedUnixNanos, ExpiresUnixNanos: credential.ExpiresUnixNanos, Revoked: credential.Revoked,
+		RevocationUnixNanos: credential.RevocationUnixNanos,
 	}
 }

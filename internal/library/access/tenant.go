@@ -99,6 +99,11 @@ func MakeCaller(credential *wire.Credential) wire.Caller {
 	return wire.NewCaller(credential.Name, GetTenant(credential), ListRoles(credential))
 }
 
+// GetCallerKey returns the wire.FormatCallerKey of a validated credential.
+func GetCallerKey(credential *wire.Credential) string {
+	return wire.FormatCallerKey(credential.Name, GetTenant(credential))
+}
+
 func validateRoles(credential *wire.Credential) error {
 	tenant := GetTenant(credential)
 	if err := ValidateCallerField(tenant); err != nil && tenant != "" {

@@ -7,4 +7,6 @@ const (
 	OverdueVisitsStay Rule = Sixth
 	// PausedJobsAreCounted keeps JobOwnerState.paused_job_count.
 	PausedJobsAreCounted Rule = Sixth
+	// CallerHolds keeps the deferred work of a revoked token from running until an operator releases it.
+	CallerHolds Rule = Sixth
 )

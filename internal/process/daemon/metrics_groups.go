@@ -91,7 +91,7 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 			unbuiltIndexCount++
 		}
 	}
-	emit("job_runs_blocked", "Unpaused runs of jobs that the active version of their module cannot continue.", float64(status.BlockedJobRunCount), "group", name)
+	emit("job_runs_blocked", "Unpaused runs of jobs that the active version of their module cannot continue, or whose caller is held.", float64(status.BlockedJobRunCount), "group", name)
 	emit("job_visits_overdue", "Failing visits for which their runs no longer wait. They are retried until they commit or are discarded.", float64(status.OverdueVisitCount), "group", name)
 	emit("job_schedules_paused", "Paused jobs that could otherwise have a visit.", float64(status.PausedJobCount), "group", name)
 	emit("indexes_building", "Declared indexes that cannot be scanned yet.", float64(unbuiltIndexCount), "group", name)

@@ -67,6 +67,8 @@ func (s *Server) listClusterRoutes() []route {
 		{"GET /v1/tokens", access.RoleAdmin, s.getTokens},
 		{"POST /v1/tokens", access.RoleAdmin, s.postToken},
 		{"POST /v1/tokens/{token_id}/revoke", access.RoleAdmin, s.postRevocation},
+		{"POST /v1/partitions/{partition}/callers/hold", access.RoleAdmin, s.postCallerAction(wire.EffectAction_EFFECT_ACTION_HOLD_CALLER)},
+		{"POST /v1/partitions/{partition}/callers/release", access.RoleAdmin, s.postCallerAction(wire.EffectAction_EFFECT_ACTION_RELEASE_CALLER)},
 		{"GET /v1/operator-actions", access.RoleAudit, s.getOperatorActions},
 		{"GET /v1/process", access.RoleMonitor, s.getProcess},
 		{"GET /v1/process/restartable", access.RoleMonitor, s.getRestartable},

@@ -184,17 +184,23 @@ func (s *Server) postRevocation(_ http.ResponseWriter, r *http.Request) (any, *p
 		// This also keeps the last administrator from being locked out.
 		return nil, newInvalidRequest("a token cannot revoke itself; use another token with role %s", access.RoleAdmin)
 	}
+	keepWork := r.URL.Query().Get("keep_work")
+	if keepWork != "" && keepWork != "true" {
+		return nil, newInvalidRequest("parameter keep_work is invalid, expected true or none")
+	}
 	describeAction(r, "token %s (%s)", access.GetTokenID(credential), credential.Name)
 	revoked := access.Clone(credential)
-	revoked.Revoked = true
+	if revoked.Revoked = true; keepWork == "" && version.CallerHolds.AppliesAt(s.host.GetProtocolVersion()) {
+		revoked.RevocationUnixNanos = cmp.Or(revoked.RevocationUnixNanos, time.Now().UnixNano())
+	}
 	s.authorizer.credentials.Merge([]*wire.Credential{revoked})
 	if err := s.host.SaveCredentials(); err != nil {
 		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "node %v refuses the token, but cannot store that: %v", s.nodeID, err)
 	}
 	archiveResult := make(chan error, 1)
 	go func() { archiveResult <- s.archiveCredential(r.Context(), revoked) }()
-	isReplicated := access.Find(s.backend.GetCatalog().GetCredentials(), revoked.TokenHash).GetRevoked()
-	isReplicated = isReplicated || s.replicateCredentials(r.Context(), revoked) == nil
+	stored := access.Find(s.backend.GetCatalog().GetCredentials(), revoked.TokenHash)
+	isReplicated := stored.GetRevoked() && stored.RevocationUnixNanos >= revoked.RevocationUnixNanos || s.replicateCredentials(r.Context(), revoked) == nil
 	isOnMajority := isReplicated && s.isRevokedOnMajority(r.Context(), revoked)
 	isArchived := <-archiveResult == nil
 	return client.Revocation{Replicated: isReplicated, Complete: isOnMajority && isArchived, Unarchived: !isArchived}, nil
@@ -205,6 +211,36 @@ func (s *Server) isRevokedOnMajority(ctx context.Context, revoked *wire.Credenti
 		return false
 	}
 	return waitForConfirmation(ctx, s.backend.ConfirmDistribution)
+}
+
+// postCallerAction holds or releases the deferred work of a caller on one partition.
+func (s *Server) postCallerAction(action wire.EffectAction) endpoint {
+	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
+		input, subject, tenant := parameters{request: r}, r.URL.Query().Get("subject"), r.URL.Query().Get("tenant")
+		if err := access.ValidateCallerField(subject); err != nil {
+			input.fail("parameter subject %v", err)
+		} else if err := access.ValidateCallerField(tenant); err != nil && tenant != "" {
+			input.fail("parameter tenant %v", err)
+		} else if !version.CallerHolds.AppliesAt(s.host.GetProtocolVersion()) {
+			input.fail("the hold of a caller needs 'quorate cluster finalize-upgrade'")
+		}
+		operation := &wire.EffectOperation{OperationId: input.getIdempotencyKey(), Action: action, Key: wire.FormatCallerKey(subject, tenant)}
+		if input.failure != nil {
+			return nil, input.failure
+		}
+		describeAction(r, "caller %q", operation.Key)
+		// A leader that learns of one of these revocations after a release must not log it.
+		for _, credential := range s.listCredentials(r.Context()) {
+			if credential.RevocationUnixNanos > operation.RevocationUnixNanos && access.GetCallerKey(credential) == operation.Key {
+				operation.RevocationUnixNanos = credential.RevocationUnixNanos
+			}
+		}
+		response, failure := s.executeOnPartition(&input, &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}})
+		if failure != nil {
+			return nil, failure
+		}
+		return formatResponse(w, response, []byte("{}")), nil
+	}
 }
 
 // removeCredentials returns a shallow copy of source for clients.

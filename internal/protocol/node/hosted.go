@@ -81,6 +81,7 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 		Ticker: n.ticker, Ranking: &n.ranking, CountReplicas: n.directory.CountPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
 		RoundTrips:          n.roundTrips,
 		GetTimeFloor:        n.timeBarrier.GetFloorUnixNanos,
+		GetCatalog:          n.GetCatalog,
 		FindDeployedVersion: func(module string) *schema.Module { return findDeployedVersion(n.GetCatalog(), module) },
 		ListOtherGateways:   n.dispatcher.ListOtherGateways,
 		OnEntry:             n.config.OnEntry,

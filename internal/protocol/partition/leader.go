@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
+	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/archiving"
 	"github.com/nivara-health/quorate/internal/protocol/partition/auditread"
@@ -71,6 +72,8 @@ type leader struct {
 
 	leaderDependencies
 	term uint64
+	// comparedCatalog is the last whose revocations this term has proposed.
+	comparedCatalog *catalog.Catalog
 
 	// internalItems finish work that has been admitted, so they precede new
 	// requests and are never refused. Their senders' windows bound them.

@@ -20,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -69,6 +70,8 @@ type Config struct {
 	// GetProtocolVersion returns the version for a new entry: the cluster's, never the build's
 	// newest, which other replicas may lack. If it is nil, that is version.First.
 	GetProtocolVersion func() uint32
+	// GetCatalog returns the node's catalog, or nil. It may be nil.
+	GetCatalog func() *catalog.Catalog
 	// FindDeployedVersion returns the last version of module that every partition has activated, or nil. It may be nil.
 	FindDeployedVersion func(module string) *schema.Module
 	// GetLeader returns the node that leads a partition, or 0 if it is unknown.

@@ -3,12 +3,17 @@ package partition
 import (
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/library/access"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
 // proposeDueSends proposes an entry, at whose end the machine delivers the due
 // sends and timers, and ends expired waits. A busy partition needs none, because every entry does that.
 func (l *leader) proposeDueSends() {
+	l.proposeCallerHolds()
 	if l.isStopped() || l.outcomes.CountProposals() > 0 || l.status.HandingOver {
 		return
 	}
@@ -26,6 +31,26 @@ func (l *leader) proposeDueSends() {
 		l.proposeEntry()
 	} else if remaining <= view.IdleTickInterval {
 		l.busyTick.ArmAtMultiple(view.BusyTickInterval)
+	}
+}
+
+// proposeCallerHolds logs the revocations in the node's catalog that the partition lacks. So they also reach one that was
+// down, or that has lost them with its history.
+func (l *leader) proposeCallerHolds() {
+	if l.config.GetCatalog == nil || l.isStopped() {
+		return
+	}
+	current := l.config.GetCatalog()
+	if current == l.comparedCatalog || !l.view.HasRule(version.CallerHolds) || l.readiness.GetUnavailableReason() != "" {
+		return
+	}
+	l.comparedCatalog = current
+	for _, credential := range current.GetCredentials() {
+		if unixNanos := credential.RevocationUnixNanos; unixNanos != 0 && !l.machine.GetSends().Callers.HasRevocation(access.GetCallerKey(credential), unixNanos) {
+			l.addInternalItem(&corepb.Item{Operation: &corepb.Item_EffectOperation{EffectOperation: &wire.EffectOperation{
+				Action: wire.EffectAction_EFFECT_ACTION_HOLD_CALLER, Key: access.GetCallerKey(credential), RevocationUnixNanos: unixNanos,
+			}}})
+		}
 	}
 }
 

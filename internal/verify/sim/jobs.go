@@ -1,7 +1,7 @@
 package sim
 
 // In some seeds, the billing module runs beside the others. Its clients start jobs, and add, delete and move charges meanwhile.
-// An operator pauses and cancels the jobs, and rolls the module back to a version without them. Each visit counts itself in a row.
+// An operator pauses and cancels the jobs, holds their callers, and rolls the module back to a version without them. Each visit counts itself in a row.
 
 import (
 	"encoding/json"
@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
@@ -187,6 +188,24 @@ func (j *jobWorkload) createAction(action wire.EffectAction, key string) *wire.R
 	return wrapOperation(placement.JobOwnerPartition, &wire.EffectOperation{OperationId: j.generateID(0), Action: action, Key: key})
 }
 
+func (j *jobWorkload) createCallerAction(action wire.EffectAction, partition, payee int) *wire.Request {
+	// With a revocation, the release of a caller that was never held is not refused.
+	return wrapOperation(group.ID(partition), &wire.EffectOperation{
+		OperationId: j.generateID(0), Action: action, Key: wire.FormatCallerKey(billingSubject, formatBillingPayee(payee)), RevocationUnixNanos: 1,
+	})
+}
+
+// releaseCallers follows the last hold. A partition of an earlier protocol refuses it.
+func (j *jobWorkload) releaseCallers() {
+	for index := range j.cluster.Placement.GetPartitionCount() * billingPayeeCount {
+		request := j.createCallerAction(wire.EffectAction_EFFECT_ACTION_RELEASE_CALLER, index/billingPayeeCount, index%billingPayeeCount)
+		j.waitUntil("the release of a caller", func() bool {
+			code := j.waitForResponse(drawElement(j.random, j.machines...), request).Code
+			return code == wire.Code_CODE_OK || code == wire.Code_CODE_INVALID_REQUEST
+		})
+	}
+}
+
 func (j *jobWorkload) createRollback(codeHash []byte) *wire.Request {
 	return &wire.Request{Operation: &wire.Request_Deploy{Deploy: &wire.DeployRequest{OperationId: j.generateID(0), CodeHash: codeHash}}}
 }
@@ -204,6 +223,13 @@ func (j *jobWorkload) sendOperatorRequest() {
 		j.Schedule(j.drawDuration(time.Second), func() { j.sendToAnyNode(j.createRollback(j.codeHashes[1])) })
 	case 2:
 		j.sendToAnyNode(j.createRollback(drawElement(j.random, j.codeHashes[1:]...)))
+	case 6:
+		// A tenant's starts, visits and completions wait, on one partition, and must then run once.
+		partition, tenant := j.random.IntN(j.cluster.Placement.GetPartitionCount()), j.random.IntN(billingPayeeCount)
+		j.sendToAnyNode(j.createCallerAction(wire.EffectAction_EFFECT_ACTION_HOLD_CALLER, partition, tenant))
+		j.Schedule(j.drawDuration(5*time.Second), func() {
+			j.sendToAnyNode(j.createCallerAction(wire.EffectAction_EFFECT_ACTION_RELEASE_CALLER, partition, tenant))
+		})
 	case 3, 4, 5:
 		j.sendToAnyNode(j.createAction(wire.EffectAction_EFFECT_ACTION_PAUSE_JOB, key))
 		j.Schedule(j.drawDuration(time.Second), func() { j.sendToAnyNode(j.createAction(wire.EffectAction_EFFECT_ACTION_RESUME_JOB, key)) })
@@ -231,6 +257,7 @@ func (j *jobWorkload) finishJobs() {
 		return !slices.ContainsFunc(j.machines, func(m *machine) bool { return m.pendingDeploymentCount > 0 })
 	})
 	j.waitForSuccess(j.createRollback(j.codeHashes[1]))
+	j.releaseCallers()
 	// No status shows a start or a completion that is in a channel.
 	idleCount := 0
 	j.waitUntil("the end of all jobs", func() bool {

@@ -34,7 +34,7 @@ function listPartitionWarnings({ outboxes, sends, blocked_job_run_count, overdue
   return [
     ...outboxes.flatMap((outbox) => listOutboxWarnings(outbox, nowMs)),
     (sends.blocked_count > 0 || !!sends.failed_count) && "Some sends have failed or are blocked. 'quorate status' has the details.",
-    !!blocked_job_run_count && "A job waits for a version of its module that can run it; see 'quorate jobs list --unfinished'.",
+    !!blocked_job_run_count && "A job waits for a version of its module that can run it, or its caller is held; see 'quorate jobs list --unfinished'.",
     !!overdue_visit_count && "The runs of a job have gone on without rows that keep failing; see 'quorate jobs list --unfinished'.",
     !!paused_job_count && "A job is paused; see 'quorate jobs list --unfinished'.",
     ...indexes.filter((index) => !index.retired_at).flatMap(({ module, name, phase, oversized_row_count }) => [
