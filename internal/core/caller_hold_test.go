@@ -66,8 +66,9 @@ func TestRevocationHoldsOnlyTheEarlierWorkOfItsCaller(t *testing.T) {
 func TestReleaseCoversARevocationThatTheLeaderHasNotLogged(t *testing.T) {
 	c := newSendingCluster(t, 0, 0, 0)
 	c.runAs(stolenCaller, "timer:a/1:t:1000:add.a/1.stolen", "a/1")
-	require.Equal(t, wire.Code_CODE_OK, c.releaseCaller(c.unixNanos))
-	c.revokeCaller()
+	revocationUnixNanos := c.unixNanos
+	require.Equal(t, wire.Code_CODE_OK, c.releaseCaller(revocationUnixNanos))
+	c.operateCaller(wire.EffectAction_EFFECT_ACTION_HOLD_CALLER, nil, revocationUnixNanos)
 	c.runSendsFor(time.Second)
 	require.Equal(t, "1", c.run("get:a/1:stolen", "a/1"))
 }
