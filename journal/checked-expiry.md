@@ -15,6 +15,8 @@ Protocol 4 cannot apply these rules, so leaders of this build propose no pass un
 
 ## Dependents
 
+[A transaction](expiry-transactions.md) replaces the marks and rounds from protocol 6.
+
 | Option | Why not |
 |---|---|
 | Defer only a row that exists | A command that has seen the owner's absence can overtake the message, on a route through a third partition. |

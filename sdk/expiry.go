@@ -29,7 +29,8 @@ type ExpiringRow[Row any] struct {
 type ExpiryDecision struct {
 	// Keep leaves the row for the next pass.
 	Keep bool `quorate:"1,keep"`
-	// Dependents are at most 16 rows of any entities, which are deleted with the row or soon after it. One that is written in between stays.
+	// Dependents are at most 16 rows of any entities, which one transaction deletes with the row.
+	// If one of them must stay, they all stay, and so does the row.
 	Dependents []DependentRow `quorate:"2,dependents"`
 }
 
@@ -38,13 +39,12 @@ type DependentRow struct {
 	Entity string `quorate:"1,entity"`
 	Table  string `quorate:"2,table"`
 	Key    string `quorate:"3,key"`
-	// NeedsCheck offers the row to the expiry handler of its own table first. That handler
-	// can keep it, and is then asked in each pass. It can name no further dependents.
-	// A write ends those checks, since it may be for another owner: delete the row instead, or give its table a time field.
+	// NeedsCheck offers the row to the expiry handler of its own table first. That handler can keep it,
+	// which also keeps its owner until the next pass. It can name no further dependents.
 	NeedsCheck bool `quorate:"4,needs_check"`
 }
 
-// NameDependent names a row for [ExpiryDecision.Dependents]. The row stays unless the table has an [Table.ExpiryHandler].
+// NameDependent names a row for [ExpiryDecision.Dependents]. Its table needs an [Table.ExpiryHandler].
 func (t *Table[Row]) NameDependent(entityID, key string) DependentRow {
 	return DependentRow{Entity: t.compiled.EntityPrefix + entityID, Table: t.compiled.Name, Key: key}
 }

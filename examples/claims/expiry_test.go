@@ -123,11 +123,42 @@ func TestClaimOfAnEarlierReleaseExpiresAfterAnyDateThatItCanHave(t *testing.T) {
 	require.Zero(t, f.expireBefore("2027-06-16"))
 
 	// The first release accepted any date of the claim's year.
-	require.Equal(t, 2, f.expireBefore("2027-12-31"), "the provider's rows of C1 and C2")
+	require.Zero(t, f.expireBefore("2027-12-31"))
 	f.SetTime(f.parseDate("2028-01-01"))
 	requireRejection[adjudication.Result](f, "duplicate_claim", "submit_claim", newDatedClaim("C1", "2027-12-31", 100))
-	f.requireFilingLimit(newDatedClaim("C1", "2027-12-31", 100))
-	require.Equal(t, 4, f.expireBefore("2028-01-01"))
+	require.Equal(t, 6, f.expireBefore("2028-01-01"))
+}
+
+// storeOrphanedClaim stores a member's row whose provider's row an earlier release has deleted.
+func (f *fixture) storeOrphanedClaim(claimID string, serviceEndUnixSeconds int64) {
+	require.NoError(f.t, f.Run(func(ctx *sdk.Context) error {
+		claimTable.Put(ctx, memberID, claimID, adjudication.Claim{ProviderID: providerID, Year: 2027, ServiceEndUnixSeconds: serviceEndUnixSeconds})
+		return nil
+	}))
+}
+
+func TestJobDeletesOnlyTheOrphanedClaimsBelowTheFloor(t *testing.T) {
+	f := newFixture(t, newPlan(0, 0, 0))
+	f.submitClaim(newClaim("pending", 100))
+	f.storeOrphanedClaim("dated", f.parseDate("2027-06-15").Unix())
+	f.storeOrphanedClaim("undated", 0)
+	listClaimsAfterJob := func(jobID string) (claimIDs []string) {
+		_, err := sdktest.Call[sdk.Empty](f.Harness, "delete_orphaned_claims", orphanSearchRequest{JobID: jobID})
+		require.NoError(t, err)
+		require.Len(t, f.RunJobs(), 1)
+		for _, claimID := range []string{"pending", "dated", "undated"} {
+			if _, err := sdktest.Call[adjudication.GetClaimResult](f.Harness, "get_claim", adjudication.GetClaimRequest{ClaimID: claimID, MemberID: memberID}); err == nil {
+				claimIDs = append(claimIDs, claimID)
+			}
+		}
+		return claimIDs
+	}
+	require.Equal(t, []string{"pending", "dated", "undated"}, listClaimsAfterJob("without-floor"))
+	require.Zero(t, f.expireBefore("2027-12-31"))
+	f.requireFilingLimit(newDatedClaim("undated", "2027-12-31", 100))
+	require.Equal(t, []string{"pending", "undated"}, listClaimsAfterJob("first"))
+	require.Zero(t, f.expireBefore("2028-01-01"))
+	require.Equal(t, []string{"pending"}, listClaimsAfterJob("second"))
 }
 
 func TestLostPayoutOfAReusedIDIsNotTakenForTheEarlierClaim(t *testing.T) {

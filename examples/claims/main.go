@@ -31,6 +31,7 @@ var module = &sdk.Module{
 	EntityTypes:     []*sdk.EntityType{eligibility.MemberEntity, payout.ProviderEntity},
 	ReferenceTables: []sdk.AnyReferenceTable{adjudication.Fees},
 	Targets:         []sdk.AnyTarget{recordLostClaim, releaseLostClaim},
+	Jobs:            []sdk.AnyJob{orphanSearch},
 	Handlers: append([]sdk.Handler{
 		sdk.Command("enroll_member", eligibility.EnrollMember, member),
 		sdk.Command("update_member", eligibility.UpdateMember, member),
@@ -43,6 +44,8 @@ var module = &sdk.Module{
 		sdk.Command("reverse_claim", ReverseClaim, memberWithClaim, provider).RequireTenant(payout.TenantField),
 		sdk.Query("get_claim", GetClaim, memberWithClaim),
 		sdk.Command("record_lost_claim", claimStore.RecordClaim, eligibility.MemberEntity.Declare("{member_id}")).HideFromClients(),
+
+		sdk.Command("delete_orphaned_claims", startOrphanSearch, eligibility.MemberEntity.Declare("{job_id}")).RequireRole("admin"),
 
 		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),
 		sdk.Query("get_fee", adjudication.GetFee, adjudication.Fees.Declare()),

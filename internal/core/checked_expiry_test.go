@@ -1,7 +1,6 @@
 package core
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,14 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/expiry"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
-	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func (c expiringCluster) changeExpiringArtifact(change func(*wire.Manifest)) *wire.Artifact {
@@ -45,43 +41,12 @@ func (c expiringCluster) requireNoMarks() {
 	}
 }
 
-func TestDeferredDeletionSparesANewRowUnderItsKey(t *testing.T) {
-	for _, hasEarlierRow := range []bool{false, true} {
-		c := newExpiringCluster(t)
-		c.putRow("a/1", "claim", oldUnixSeconds, "a/2")
-		if hasEarlierRow {
-			c.run("put:a/2:claim:1", "a/2")
-		}
-		c.setRetention(rowRetention, 0)
-		c.lockEntity("a/2")
-		c.runPass(0)
-		c.deliverAll()
-		require.Equal(t, "-", c.run("get:a/1:claim put:a/2:claim:1", "a/1"))
-		c.runPass(0)
-		require.True(t, c.hasRow("a/2", "claim"))
-		c.requireNoMarks()
-	}
+func TestOwnerIsJudgedAgainAfterItsRoundTrip(t *testing.T) {
+	requireSecondJudgement(t, newMarkingCluster)
+	requireSecondJudgement(t, newExpiringCluster)
 }
 
-func TestCommandThatOvertakesAVerdictKeepsItsRow(t *testing.T) {
-	c := newExpiringCluster(t)
-	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
-	c.run("put:b/1:claim:1", "b/1")
-	c.setRetention(rowRetention, 0, 1)
-	c.runPass(0)
-	for c.hasRow("a/1", "claim") {
-		c.deliver(0, 1)
-		c.deliver(1, 0)
-	}
-	require.Zero(t, c.submit(c.newCommand("put:b/1:claim:1", "b/1")).PendingAttempt)
-	c.deliverAll()
-	c.runPass(1)
-	require.True(t, c.hasRow("b/1", "claim"))
-	c.requireNoMarks()
-	c.requireReplayMatches()
-}
-
-func TestOwnerIsJudgedAgainAtTheEndOfItsRound(t *testing.T) {
+func requireSecondJudgement(t *testing.T, newCluster func(*testing.T) expiringCluster) {
 	for name, interfere := range map[string]func(c expiringCluster){
 		"new time": func(c expiringCluster) {
 			c.submit(c.newCommand(fmt.Sprintf("date:a/1:claim:%d:b/1", startUnixSeconds), "a/1"))
@@ -92,7 +57,7 @@ func TestOwnerIsJudgedAgainAtTheEndOfItsRound(t *testing.T) {
 		"kept":    func(c expiringCluster) { c.submit(c.newCommand("put:a/1:keep:1", "a/1")) },
 		"stopped": func(c expiringCluster) { c.setRetention(0, 0) },
 	} {
-		c := newExpiringCluster(t)
+		c := newCluster(t)
 		c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
 		c.run("put:b/1:claim:1", "b/1")
 		c.setRetention(rowRetention, 0)
@@ -101,104 +66,7 @@ func TestOwnerIsJudgedAgainAtTheEndOfItsRound(t *testing.T) {
 		c.deliverAll()
 		require.True(t, c.hasRow("a/1", "claim") && c.hasRow("b/1", "claim"), name)
 		c.requireNoMarks()
-	}
-}
-
-// newMarkedDependentCluster has marked b/1 for the owner a/1. The round has not returned.
-func newMarkedDependentCluster(t *testing.T) expiringCluster {
-	c := newExpiringCluster(t)
-	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
-	c.run("put:b/1:claim:1", "b/1")
-	c.setRetention(rowRetention, 0, 1)
-	c.runPass(0)
-	c.deliver(0, 1)
-	return c
-}
-
-func (c expiringCluster) hasDependentAfterNextPasses() bool {
-	for _, id := range []group.ID{0, 1} {
-		c.deliverAll()
-		c.runPass(id)
-	}
-	c.deliverAll()
-	require.False(c.t, c.hasRow("a/1", "claim"))
-	c.requireNoMarks()
-	c.requireReplayMatches()
-	return c.hasRow("b/1", "claim")
-}
-
-func TestDependentThatChangesWithItsOwnerDuringARoundExpires(t *testing.T) {
-	c := newMarkedDependentCluster(t)
-	c.submit(c.newCommand(fmt.Sprintf("date:a/1:claim:%d:b/1#changed put:b/1:claim:2", oldUnixSeconds), "a/1", "b/1"))
-	require.False(t, c.hasDependentAfterNextPasses())
-}
-
-func TestDependentThatChangesAloneDuringARoundExpires(t *testing.T) {
-	c := newMarkedDependentCluster(t)
-	c.submit(c.newCommand("put:b/1:claim:2", "b/1"))
-	require.True(t, c.hasRow("a/1", "claim"))
-	hasDependent := c.hasDependentAfterNextPasses()
-	knownbug.ExpectFailure(t, "remote_dependent_stays_for_good", func() error {
-		if hasDependent {
-			return errors.New("the dependent b/1 stays after its owner a/1 has expired")
-		}
-		return nil
-	})
-}
-
-// A step often shares the entry of a request, whose lock then lasts just beyond the return of the round.
-func TestRoundOutlastsTheLockOfARequestThatFollowsItsStep(t *testing.T) {
-	c := newExpiringCluster(t)
-	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
-	c.run("put:b/1:claim:1", "b/1")
-	c.setRetention(rowRetention, 0)
-	c.runPass(0)
-	c.lockEntity("a/1")
-	c.deliverAll()
-	require.False(t, c.hasRow("a/1", "claim") || c.hasRow("b/1", "claim"))
-	c.requireNoMarks()
-}
-
-func TestOverlappingRoundsDeleteTheirDependentOnce(t *testing.T) {
-	c := newExpiringCluster(t)
-	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
-	c.run("put:b/1:claim:1", "b/1")
-	c.setRetention(rowRetention, 0)
-	c.runPass(0)
-	c.runPass(0)
-	c.deliverAll()
-	require.Equal(t, []uint64{1, 1}, []uint64{c.getExpiry(0).ExpiredRowCount, c.getExpiry(1).ExpiredRowCount})
-	c.requireNoMarks()
-}
-
-func TestDependentWaitsForAVersionThatCanJudgeIt(t *testing.T) {
-	dropRows := func(manifest *wire.Manifest) {
-		expireOnlyNotes(manifest)
-		manifest.EntityTypes[0].Tables = manifest.EntityTypes[0].Tables[1:]
-		for _, handler := range manifest.Handlers {
-			for _, entity := range handler.Entities {
-				entity.Rows = nil
-			}
-		}
-	}
-	for _, change := range []func(*wire.Manifest){expireOnlyNotes, dropRows} {
-		for _, action := range []string{"?b/1", "b/1"} {
-			c := newExpiringCluster(t)
-			c.putRow("a/1", "claim", oldUnixSeconds, action)
-			c.run("put:b/1:claim:1", "b/1")
-			c.deployArtifact(c.changeExpiringArtifact(change), 0)
-			c.setRetention(rowRetention, 0, 1)
-			c.runPass(0)
-			c.deliverAll()
-			c.applyStep(1)
-			require.False(t, c.hasRow("a/1", "claim"))
-			require.True(t, c.hasRow("b/1", "claim"))
-
-			c.deployArtifact(coretest.NewExpiringArtifact(1))
-			c.runPass(1)
-			require.False(t, c.hasRow("b/1", "claim"))
-			c.requireNoMarks()
-		}
+		c.requireIdle()
 	}
 }
 
@@ -225,45 +93,6 @@ func TestDependentExpiresOnlyOnceItsTableBarsEarlierVersions(t *testing.T) {
 	require.Nil(t, c.partitions[0].store.Get(noteKey))
 	c.deployArtifact(c.changeExpiringArtifact(addNotes)) // The control group has lost its catalog.
 	require.Contains(t, c.execute(c.newCommand("echo:x", "a/2")).Record.Rejection.GetMessage(), "rows of table account/notes may have expired")
-}
-
-func TestUpgradeKeepsTheUncheckedDependentsOfProtocol4(t *testing.T) {
-	c := expiringCluster{newTestClusterAtVersion(t, version.Fourth, 0, 1)}
-	c.deployArtifact(coretest.NewExpiringArtifact(1))
-	c.putRow("a/1", "unchecked", oldUnixSeconds, "a/2")
-	c.putRow("a/1", "checked", oldUnixSeconds, "?a/2")
-	c.run("put:a/2:checked:1", "a/2")
-	c.setRetention(rowRetention, 0)
-	c.lockEntity("a/2")
-	c.runPass(0)
-	c.deliverAll()
-	c.run("put:a/2:unchecked:new", "a/2")
-	c.protocolVersion = version.Fifth
-	c.runPass(0)
-	require.True(t, c.hasRow("a/2", "unchecked"))
-	require.False(t, c.hasRow("a/2", "checked"))
-	c.requireNoMarks()
-	c.requireReplayMatches()
-}
-
-func TestUpgradeDeletesAnUnchangedDependentOfProtocol4(t *testing.T) {
-	c := expiringCluster{newTestClusterAtVersion(t, version.Fourth, 0, 1)}
-	c.deployArtifact(coretest.NewExpiringArtifact(1))
-	c.putRow("a/1", "claim", oldUnixSeconds, "a/2")
-	c.run("put:a/2:claim:1", "a/2")
-	c.setRetention(rowRetention, 0)
-	c.lockEntity("a/2")
-	c.runPass(0)
-	c.deliverAll()
-	require.False(t, c.hasRow("a/1", "claim"))
-	c.protocolVersion = version.Fifth
-	c.runPass(0)
-	knownbug.ExpectFailure(t, "upgrade_keeps_deferred_dependent", func() error {
-		if c.hasRow("a/2", "claim") {
-			return errors.New("the dependent stays, although its owner is deleted and no command has written it")
-		}
-		return nil
-	})
 }
 
 func scheduleWithoutExpiry(manifest *wire.Manifest) {
@@ -359,43 +188,6 @@ func TestRowStaysWhileAPaymentOfItsTimeIsUnfinished(t *testing.T) {
 		require.False(t, hasRowLater(), name)
 		c.requireNoMarks()
 		c.requireReplayMatches()
-	}
-}
-
-func TestDependentStaysWhileItsEntityAwaitsAPayment(t *testing.T) {
-	c := newExpiringCluster(t)
-	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
-	c.run("put:b/1:claim:1 emit:b/1:claim", "b/1")
-	c.setRetention(rowRetention, 0, 1)
-	c.runPass(0)
-	c.deliverAll()
-	c.runPass(1)
-	require.True(t, c.hasRow("b/1", "claim"))
-	c.reportResult(1, c.listIntents(1, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
-	c.runPass(1)
-	require.False(t, c.hasRow("b/1", "claim"))
-}
-
-func TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished(t *testing.T) {
-	// The row's own time is far ahead, as if its table had no time field.
-	update := fmt.Sprintf("date:b/1:claim:%d", 2*startUnixSeconds)
-	for script, delay := range map[string]time.Duration{"get:b/1:claim": 0, update: 2 * rowRetention} {
-		c := newExpiringCluster(t)
-		c.putRow("a/1", "claim", oldUnixSeconds, "?b/1")
-		c.run(update+" put:b/1:keep:1", "b/1")
-		c.setRetention(rowRetention, 0, 1)
-		c.runPass(0)
-		c.deliverAll()
-		c.advanceTime(delay)
-		c.run(script+" delete:b/1:keep emit:b/1:appeal", "b/1")
-		c.advanceTime(2 * rowRetention) // Then only the payment, or the write, keeps the row.
-		c.runPass(1)
-		c.deliverAll()
-		require.True(t, c.hasRow("b/1", "claim"), script)
-		c.reportResult(1, c.listIntents(1, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
-		c.runPass(1)
-		c.deliverAll()
-		require.Equal(t, script == update, c.hasRow("b/1", "claim"), script)
 	}
 }
 

@@ -208,38 +208,6 @@ func TestDependentWithATimeOfItsOwnIsDeletedOnce(t *testing.T) {
 	require.EqualValues(t, 2, c.getExpiry(0).ExpiredRowCount)
 }
 
-func TestLockedRowsAreDeletedByALaterPass(t *testing.T) {
-	c := newExpiringCluster(t)
-	c.putRow("a/1", "locked", oldUnixSeconds, "")
-	c.putRow("a/2", "claim", oldUnixSeconds, "a/1")
-	c.run("put:a/1:claim:1", "a/1")
-	c.setRetention(rowRetention, 0)
-	c.lockEntity("a/1")
-	c.runPass(0)
-	require.True(t, c.hasRow("a/1", "locked") && c.hasRow("a/1", "claim"))
-	require.False(t, c.hasRow("a/2", "claim"))
-
-	c.deliverAll()
-	c.reopen(0)
-	c.runPass(0)
-	require.False(t, c.hasRow("a/1", "locked") || c.hasRow("a/1", "claim"))
-	require.Empty(t, readPairs(c.partitions[0].store, state.DependentPrefix, state.DependentPrefix+1))
-}
-
-func TestCheckedDependentStaysWhileItsHandlerKeepsIt(t *testing.T) {
-	c := newExpiringCluster(t)
-	c.putRow("a/1", "claim", oldUnixSeconds, "?b/1")
-	c.run("put:b/1:claim:1 put:b/1:keep:1", "b/1")
-	c.setRetention(rowRetention, 0, 1)
-	c.runPass(0)
-	c.deliverAll()
-	c.runPass(1)
-	require.True(t, c.hasRow("b/1", "claim"))
-	c.run("delete:b/1:keep", "b/1")
-	c.runPass(1)
-	require.False(t, c.hasRow("b/1", "claim"))
-}
-
 func TestOwnerWaitsForAnOverduePartition(t *testing.T) {
 	c := newExpiringCluster(t)
 	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")

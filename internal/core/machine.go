@@ -153,6 +153,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.losses.RecordHoldUpgrade(entry)
 	addsIndexes := version.SecondaryIndexes.BeginsBetween(m.metadata.Version, entry.Version)
 	countsPausedJobs := version.PausedJobsAreCounted.BeginsBetween(m.metadata.Version, entry.Version)
+	m.floors.RecordVersion(entry.Version)
 	// The version never falls, even under a leader that has not heard of an upgrade.
 	m.metadata.Version = max(m.metadata.Version, entry.Version)
 	if err := version.CheckSupported(m.metadata.Version); err != nil {
@@ -216,7 +217,7 @@ func (m *Machine) applyItem(item *corepb.Item) state.Result {
 		return state.Result{}
 	}
 	if step := item.GetExpiryStep(); step != nil && !m.channels.IsHalted() {
-		m.sweeper.ApplyStep(step.Module)
+		m.coordinator.beginExpiryAttempts(m.sweeper.ApplyStep(step.Module))
 		return state.Result{}
 	}
 	if step := item.GetIndexStep(); step != nil {

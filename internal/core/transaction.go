@@ -135,6 +135,10 @@ func (co *coordinator) applyPrepare(attempt *corepb.Attempt, overload *wire.Reje
 	}
 	co.sweeper.Floors.AdoptFloors(attempt.ExpiryFloors...)
 	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(co.partition))
+	if attempt.Expiry != nil {
+		co.applyExpiryPrepare(attempt, routeIndex)
+		return
+	}
 	identity := co.scratch.IdentifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
 	resolved := &co.scratch.preparedCall
@@ -295,6 +299,8 @@ func (co *coordinator) applyOutcome(outcome *corepb.Outcome, overload *wire.Reje
 	co.holds.RemoveHold(held)
 	attempt := held.Attempt
 	switch {
+	case attempt.Expiry != nil:
+		co.applyExpiryOutcome(held, outcome)
 	case group.ID(outcome.Home) == co.partition:
 		if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || outcome.MissingRead != nil {
 			co.holds.MarkOvertaken(held)

@@ -1,6 +1,6 @@
 # A write after the upgrade did not protect a checked dependent of the fourth release
 
-Partly open. `upgrade_deletes_written_dependent`. **Found by** a model tester, on real processes, in the fix of [`other_owner_inherits_dependent_mark`](other_owner_inherits_dependent_mark.md).
+`upgrade_deletes_written_dependent`. **Found by** a model tester, on real processes, in the fix of [`other_owner_inherits_dependent_mark`](other_owner_inherits_dependent_mark.md).
 
 **How it showed.** The fourth release had expired 64 claims, and kept their open appeals. Just after `finalize-upgrade`, eight new claims overwrote appeals under reused IDs. The next pass deleted six of those, whose claims were an hour above the floor.
 Eight that were written after that pass stayed.
@@ -11,7 +11,9 @@ Eight that were written after that pass stayed.
 
 **Cost.** One more look-up for each written row, from a module's first floor under protocol 5 to the end of a pass.
 
-**Open** for a write under protocol 4. Its entries must replay as they ran, and they leave the same record whether or not the row was written. Dropping every record would keep each undated claim of the first release for good.
+**It stayed open** for a write under protocol 4. Its entries must replay as they ran, and they leave the same record whether or not the row was written. Dropping every record would keep each undated claim of the first release for good.
 The fourth release forbids that write, and deletes the row too.
 
-**Tests.** `TestWriteAfterTheUpgradeKeepsACheckedDependentOfProtocol4` in `internal/core` fails without the fix. `TestWriteBeforeTheUpgradeKeepsACheckedDependentOfProtocol4` is the expected failure.
+**Closed** in protocol 6, under which such a record [deletes nothing](../expiry-transactions.md#what-earlier-releases-have-left). No leader proposes a step below it.
+
+**Tests.** `TestWriteAfterTheUpgradeKeepsACheckedDependentOfProtocol4` and `TestRecordOfProtocol4DeletesNoRow` in `internal/core`.

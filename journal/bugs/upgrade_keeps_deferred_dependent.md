@@ -1,13 +1,13 @@
 # An upgrade keeps the dependents that protocol 4 has deferred
 
-`upgrade_keeps_deferred_dependent`, open. **Found by** a model tester, on real processes that were upgraded under load.
+`upgrade_keeps_deferred_dependent`. **Found by** a model tester, on real processes that were upgraded under load.
 
 **How it shows.** The fourth release expired 300 claims while other claims locked their member. After the upgrade and three more passes, `get_claim` still returned 64 of them, their IDs were
 `duplicate_claim`, and `expiry status` showed no kept row. Without the upgrade, the next pass deleted all.
 
 **Cause.** Protocol 4 defers the dependent of a locked entity with a record that has only its key. [Protocol 5](../checked-expiry.md) drops that record unless it has `NeedsCheck`.
 
-**Why it is open.** Two histories leave the same record and the same row: the row was there at the deferral, or a command has written it since. The first must delete it, and the second must not. No row has a
+**Why the runtime cannot decide.** Two histories leave the same record and the same row: the row was there at the deferral, or a command has written it since. The first must delete it, and the second must not. No row has a
 write time, and the old build has already stored the record. In a comparison of the two stores, only the ledger, the dedup records, a channel and the partition's metadata differed.
 The module's expiry state was equal, and none of the others lists the rows that a command has written.
 
@@ -28,6 +28,6 @@ It was not kept, since it replaces a refusal with a loss.
 | Look for a live owner that names the row | A kept owner names none, and a cluster under load always has some. |
 | Replay the archive, to see whether the row was written | The only exact way. Entries hold commands and not their writes, and the record has no time, so a leader would execute its partition's history since the first `expiry set`. |
 
-**Workaround.** The old build deletes these rows in its later passes. A longer retention keeps it from deferring others meanwhile. As each of its passes does, that also deletes a new row under such a key.
+**Fix.** From protocol 6 no deletion is deferred. A remaining record counts its row as kept, and [a job of the module](../expiry-transactions.md#what-earlier-releases-have-left) deletes the rows whose owner is gone, with or without a record.
 
-**Test.** `TestUpgradeDeletesAnUnchangedDependentOfProtocol4` in `internal/core` expects the failure.
+**Tests.** `TestRecordOfProtocol4DeletesNoRow` in `internal/core`, and `TestJobDeletesOnlyTheOrphanedClaimsBelowTheFloor` in `examples/claims`.

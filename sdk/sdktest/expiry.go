@@ -19,8 +19,6 @@ import (
 // expiryState is zero until RaiseExpiryFloor.
 type expiryState struct {
 	floorUnixSeconds, undatedUnixSeconds int64
-	// keptDependents have lost their owner, and their own handler has kept them.
-	keptDependents []sdk.DependentRow
 }
 
 // RaiseExpiryFloor sets the result of Context.GetExpiryFloor, unless that would lower it. It deletes nothing.
@@ -42,16 +40,13 @@ func (h *Harness) ExpireRows() (deletedCount int) {
 	if h.expiry.floorUnixSeconds == 0 {
 		return 0
 	}
-	rowCount, dependents := len(h.rows), h.expiry.keptDependents
+	rowCount := len(h.rows)
 	for _, address := range slices.SortedFunc(maps.Keys(h.rows), func(a, b rowAddress) int { return cmp.Compare(a.String(), b.String()) }) {
-		if declared := h.findExpiry(address); declared != nil && declared.TimeField != "" && h.getRowTime(address) < h.expiry.floorUnixSeconds {
-			if decision := h.offerRow(address); !decision.Keep {
-				delete(h.rows, address)
-				dependents = append(dependents, decision.Dependents...)
-			}
+		_, isStored := h.rows[address] // It may have been a dependent of an earlier row.
+		if declared := h.findExpiry(address); isStored && declared != nil && declared.TimeField != "" && h.getRowTime(address) < h.expiry.floorUnixSeconds {
+			h.expireOwner(address)
 		}
 	}
-	h.expiry.keptDependents = slices.DeleteFunc(dependents, h.tryDeleteDependent)
 	return rowCount - len(h.rows)
 }
 
@@ -61,24 +56,29 @@ func (h *Harness) isExpiredKey(entityType, businessKey string) bool {
 	return isDated && h.expiry.floorUnixSeconds != 0 && endUnixSeconds < h.expiry.floorUnixSeconds && slices.Contains(h.program.ExpiringKeyTypes, entityType)
 }
 
-// recordWrite precedes each write of a row, which then stays until an owner names it again.
-func (s *expiryState) recordWrite(address rowAddress) {
-	s.keptDependents = slices.DeleteFunc(s.keptDependents, func(kept sdk.DependentRow) bool { return address == rowAddress{kept.Entity, kept.Table, kept.Key} })
-}
-
-func (h *Harness) tryDeleteDependent(dependent sdk.DependentRow) bool {
-	address := rowAddress{dependent.Entity, dependent.Table, dependent.Key}
-	if _, found := h.rows[address]; found && dependent.NeedsCheck {
-		decision := h.offerRow(address)
-		if decision.Keep {
-			return false
-		}
-		if len(decision.Dependents) > 0 {
-			h.t.Fatalf("sdktest: row %v is a dependent, and its expiry handler names dependents of its own", address)
-		}
+// expireOwner deletes the row at address with all its dependents, or nothing.
+func (h *Harness) expireOwner(address rowAddress) {
+	h.t.Helper()
+	decision := h.offerRow(address)
+	if decision.Keep || slices.ContainsFunc(decision.Dependents, h.isDependentKept) {
+		return
 	}
 	delete(h.rows, address)
-	return true
+	for _, dependent := range decision.Dependents {
+		delete(h.rows, rowAddress{dependent.Entity, dependent.Table, dependent.Key})
+	}
+}
+
+func (h *Harness) isDependentKept(dependent sdk.DependentRow) bool {
+	address := rowAddress{dependent.Entity, dependent.Table, dependent.Key}
+	if _, found := h.rows[address]; !found || !dependent.NeedsCheck {
+		return false
+	}
+	decision := h.offerRow(address)
+	if !decision.Keep && len(decision.Dependents) > 0 {
+		h.t.Fatalf("sdktest: row %v is a dependent, and its expiry handler names dependents of its own", address)
+	}
+	return decision.Keep
 }
 
 func (h *Harness) findExpiry(address rowAddress) *guest.TableExpiry {

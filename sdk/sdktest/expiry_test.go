@@ -49,7 +49,7 @@ func TestHarnessExpiresRowsAndTheirDependents(t *testing.T) {
 	require.ErrorContains(t, err, `time field "note" is not a top-level int64 field`)
 }
 
-func TestHarnessKeepsAWrittenDependentOfANewOwner(t *testing.T) {
+func TestHarnessKeepsAnOwnerWhileItsDependentIsKept(t *testing.T) {
 	site := sdk.NewEntityType("site")
 	visits, copies := sdk.NewTable[visit](site, "visits"), sdk.NewTable[visit](site, "copies")
 	expireVisit := func(_ *sdk.Context, expiring sdk.ExpiringRow[visit]) (sdk.ExpiryDecision, error) {
@@ -63,25 +63,20 @@ func TestHarnessKeepsAWrittenDependentOfANewOwner(t *testing.T) {
 	harness := sdktest.New(t, &sdk.Module{Name: "visits", EntityTypes: []*sdk.EntityType{site}, Handlers: []sdk.Handler{
 		visits.ExpiryHandler("expire", "unix_seconds", expireVisit), copies.ExpiryHandler("expire_copy", "", expireCopy),
 	}})
-	putVisit := func(siteID string, unixSeconds int64, note string) {
+	putVisit := func(unixSeconds int64, note string) {
 		require.NoError(t, harness.Run(func(ctx *sdk.Context) error {
-			visits.Put(ctx, siteID, "id", visit{UnixSeconds: unixSeconds})
+			visits.Put(ctx, "first", "id", visit{UnixSeconds: unixSeconds})
 			copies.Put(ctx, "other", "id", visit{Note: note})
 			return nil
 		}))
 	}
-	for index, newOwnerID := range []string{"first", "second"} {
-		start := int64(1000 * index)
-		putVisit("first", start+100, "keep")
-		harness.RaiseExpiryFloor(time.Unix(start+150, 0))
-		require.Equal(t, 1, harness.ExpireRows())
-		harness.SetTime(time.Unix(start+160, 0))
-		putVisit(newOwnerID, start+200, "")
-		harness.RaiseExpiryFloor(time.Unix(start+170, 0))
-		require.Zero(t, harness.ExpireRows())
-		harness.RaiseExpiryFloor(time.Unix(start+250, 0))
-		require.Equal(t, 2, harness.ExpireRows())
-	}
+	putVisit(100, "keep")
+	harness.RaiseExpiryFloor(time.Unix(150, 0))
+	require.Zero(t, harness.ExpireRows())
+	putVisit(200, "")
+	require.Zero(t, harness.ExpireRows())
+	harness.RaiseExpiryFloor(time.Unix(250, 0))
+	require.Equal(t, 2, harness.ExpireRows())
 }
 
 func TestHarnessRefusesAKeyWhoseDateIsBelowTheFloor(t *testing.T) {

@@ -169,7 +169,6 @@ func (t *transaction) Log(message string) { t.harness.t.Log(message) }
 func (t *transaction) commit() {
 	t.commitCallees()
 	for address, value := range t.writes {
-		t.harness.expiry.recordWrite(address)
 		if value == nil {
 			delete(t.harness.rows, address)
 		} else {

@@ -3,7 +3,7 @@ package coretest
 // The version of NewExpiringArtifact has one more step, "date:ID:KEY:SECONDS:ACTION", which stores a row with a time,
 // and $floor stands for the expiry floor. Its expiry handler keeps a row while the entity has row "keep". Otherwise,
 // ACTION is empty, "fail", "write", "loop", or the ID of an entity whose row KEY is a dependent, with "?" first for a check.
-// An ID that ends with "/notes" selects the table of that name.
+// An ID that ends with "/notes" selects the table of that name. Commas separate several IDs.
 
 import (
 	"strconv"
@@ -61,7 +61,7 @@ func runExpiryHandler(invocation *execution.Invocation, host execution.Host) (ou
 	entity := []byte(entityType + ":" + request.EntityId)
 	_, decision.Keep, err = host.Get(entity, table, []byte("keep"))
 	action, _, _ = strings.Cut(action, "#") // The rest changes a row, but not its decision.
-	switch entityID, needsCheck := strings.CutPrefix(action, "?"); action {
+	switch action {
 	case "":
 	case "fail":
 		outcome.Rejection = &wire.Rejection{Code: execution.RejectionPanic}
@@ -70,8 +70,12 @@ func runExpiryHandler(invocation *execution.Invocation, host execution.Host) (ou
 	case "loop":
 		outcome.Rejection, outcome.ConsumedFuel = &wire.Rejection{Code: execution.RejectionFuelExhausted}, invocation.FuelLimit
 	default:
-		dependent, tableName := resolveTable(entityID)
-		decision.Dependents = []*wire.DependentRow{{Entity: string(dependent), Table: string(tableName), Key: request.Key, NeedsCheck: needsCheck}}
+		for name := range strings.SplitSeq(action, ",") {
+			entityID, needsCheck := strings.CutPrefix(name, "?")
+			dependent, tableName := resolveTable(entityID)
+			decision.Dependents = append(decision.Dependents,
+				&wire.DependentRow{Entity: string(dependent), Table: string(tableName), Key: request.Key, NeedsCheck: needsCheck})
+		}
 	}
 	outcome.Result = wire.Marshal(decision)
 	return outcome, err

@@ -5,7 +5,6 @@ package expiry
 
 import (
 	"bytes"
-	"hash/crc32"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
@@ -30,8 +29,12 @@ type deletion struct {
 	version *modules.Version
 	// isChecked is false below version.CheckedExpiry.
 	isChecked bool
-	outcome   corepb.Outcome
-	// rounds are those that the step begins, one for each route.
+	// isAtomic is true from version.AtomicExpiry on.
+	isAtomic bool
+	// outcome has the local deletions, and remoteWrites those that an attempt's outcome takes to other partitions.
+	outcome      corepb.Outcome
+	remoteWrites []*corepb.Row
+	// rounds are those that a step of protocol 5 begins, one for each route.
 	rounds       []*corepb.ExpiryRound
 	consumedFuel uint64
 	// hasDeletedDatedDependent is true if a row that the step has found may be gone. Otherwise none is read again.
@@ -45,6 +48,7 @@ type deletion struct {
 func (s *Sweeper) beginDeletion(expiry *corepb.ExpiryState) *deletion {
 	return &deletion{
 		Sweeper: s, expiry: expiry, version: s.Floors.findJudgingVersion(expiry), isChecked: version.CheckedExpiry.AppliesAt(s.base.Metadata.Version),
+		isAtomic: version.AtomicExpiry.AppliesAt(s.base.Metadata.Version),
 	}
 }
 
@@ -90,12 +94,9 @@ func (d *deletion) hasFuel() bool {
 	return d.consumedFuel < 2*runner.ShortRunFuel && !d.isBudgetSpent()
 }
 
-// offerRow returns nil unless the handler of its table lets the row under key, whose value is stored, expire.
-func (d *deletion) offerRow(key, stored []byte) *wire.ExpiryDecision {
+// runHandler offers the row under key, whose table must have a handler and whose value is stored. It returns nil if the handler fails.
+func (d *deletion) runHandler(key, stored []byte) *wire.ExpiryDecision {
 	entity, declared, decision := state.GetRowEntity(key), d.findExpiry(key), &wire.ExpiryDecision{}
-	if declared == nil {
-		return nil
-	}
 	_, entityID := placement.ParseEntity(entity)
 	request := wire.ExpiryRequest{Row: stored[1:], EntityId: entityID, Key: key[3+len(entity)+len(declared.Table):], UnixSeconds: d.getRowTime(declared, stored)}
 	d.command, d.declared[0] = wire.Command{Payload: wire.Marshal(&request), Home: entity}, schema.Access{Entity: entity}
@@ -107,13 +108,15 @@ func (d *deletion) offerRow(key, stored []byte) *wire.ExpiryDecision {
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || outcome.Rejection != nil ||
 		len(outcome.Writes)+len(outcome.Intents)+len(outcome.Sends) > 0 || decision.UnmarshalVT(outcome.Result) != nil ||
 		len(decision.Dependents) > limits.MaxDependentRowCount || slices.ContainsFunc(decision.Dependents, d.isInvalidDependent) {
-		d.expiry.FailedRowCount++
-		return nil
-	}
-	if decision.Keep {
 		return nil
 	}
 	return decision
+}
+
+// hasTable reports whether the version has the table of row.
+func (d *deletion) hasTable(row *wire.DependentRow) bool {
+	entityType, _ := placement.ParseEntity(row.Entity)
+	return d.version != nil && d.version.GetTables(entityType)[row.Table] != nil
 }
 
 // isInvalidDependent confines a handler to the tables of its module.
@@ -123,105 +126,8 @@ func (d *deletion) isInvalidDependent(row *wire.DependentRow) bool {
 	return table == nil || table.Kind == wire.TableKind_TABLE_KIND_REFERENCE || placement.ValidateEntityID(entityID) != nil || len(row.Key) > limits.MaxKeyBytes
 }
 
-// isUnreachable keeps the channel to a partition that is down from growing by a message for each step.
-func (d *deletion) isUnreachable(row *wire.DependentRow) bool {
-	return slices.Contains(d.base.Entry.OverduePeers, uint32(d.base.Locator.GetPartition(row.Entity)))
-}
-
-// isInUse reports whether a row of entity with the time unixSeconds must stay, whatever its handler says.
-func (d *deletion) isInUse(entity string, unixSeconds int64) bool {
-	return d.Holds.IsLocked(entity) || d.Outboxes.IsRowAwaited(entity, unixSeconds)
-}
-
 func (d *deletion) isDeletedAsDependent(key []byte) bool {
 	return d.hasDeletedDatedDependent && d.base.Store.Get(key) == nil
-}
-
-// judgeOwner returns nil unless the row under key, which is below the floor, may be deleted now.
-func (d *deletion) judgeOwner(key, stored []byte) *corepb.ExpiringOwner {
-	unixSeconds := d.getRowTime(d.findExpiry(key), stored)
-	if d.isInUse(state.GetRowEntity(key), unixSeconds) {
-		return nil
-	}
-	decision := d.offerRow(key, stored)
-	if decision == nil {
-		return nil
-	}
-	owner := &corepb.ExpiringOwner{RowKey: key}
-	for _, row := range decision.Dependents {
-		owner.Dependents = append(owner.Dependents, &corepb.DependentMark{Row: row, UnixSeconds: unixSeconds})
-	}
-	return owner
-}
-
-// tryDeleteOwner reports whether a row that the step has found below the floor is gone, or has joined a round.
-func (d *deletion) tryDeleteOwner(key, stored []byte) bool {
-	if d.isDeletedAsDependent(key) {
-		return true
-	}
-	owner := d.judgeOwner(key, stored)
-	if owner == nil || slices.ContainsFunc(owner.Dependents, func(mark *corepb.DependentMark) bool { return d.isUnreachable(mark.Row) }) {
-		return false
-	}
-	if route := d.listRemotePartitions(owner); len(route) > 0 {
-		owner.RowChecksum = crc32.ChecksumIEEE(stored)
-		d.addToRound(owner, route)
-	} else {
-		d.deleteOwner(owner)
-	}
-	return true
-}
-
-// deleteOwner also takes its local dependents.
-func (d *deletion) deleteOwner(owner *corepb.ExpiringOwner) {
-	d.deleteRow(owner.RowKey)
-	for _, mark := range owner.Dependents {
-		if d.base.Locator.IsLocal(mark.Row.Entity) {
-			d.deleteOrMark(mark.Row)
-		}
-	}
-}
-
-// tryDeleteDependent reports whether the row of mark, whose owner has been deleted, is gone. Otherwise it may change mark.
-func (d *deletion) tryDeleteDependent(mark *corepb.DependentMark) bool {
-	row, key := mark.Row, makeRowKey(mark.Row)
-	stored := d.base.Store.Get(key)
-	if stored == nil {
-		return true
-	}
-	if !d.canExpireTable(row) || d.isBudgetSpent() || d.isInUse(row.Entity, mark.UnixSeconds) || row.NeedsCheck && !d.hasFuel() {
-		return false
-	}
-	if row.NeedsCheck && !d.checkDependent(key, stored) {
-		d.renewMark(mark)
-		return false
-	}
-	d.deleteDependent(key)
-	return true
-}
-
-// canExpireTable requires an expiry handler of the table of row, also if nothing calls it. Only that declaration bars the versions
-// that rely on the table's rows.
-func (d *deletion) canExpireTable(row *wire.DependentRow) bool {
-	entityType, _ := placement.ParseEntity(row.Entity)
-	if d.version == nil || d.version.GetTables(entityType)[row.Table] == nil {
-		return false
-	}
-	if d.version.FindExpiry(entityType, row.Table) == nil {
-		d.expiry.FailedRowCount++
-		return false
-	}
-	return slices.Contains(d.expiry.ExpiringNames, schema.FormatTableName(entityType, row.Table))
-}
-
-// checkDependent reports whether the handler of its own table lets the dependent under key expire.
-func (d *deletion) checkDependent(key, stored []byte) bool {
-	decision := d.offerRow(key, stored)
-	if len(decision.GetDependents()) > 0 { // A chain could be of any length.
-		d.expiry.FailedRowCount++
-		return false
-	}
-	return decision != nil
 }
 
 func (d *deletion) deleteDependent(key []byte) {
@@ -243,18 +149,25 @@ func (d *deletion) deleteKey(key []byte) {
 	d.outcome.Writes = append(d.outcome.Writes, write)
 }
 
-// commitDeletions appends the leaf, whose record in the change feed lists the deleted rows.
-func (d *deletion) commitDeletions() {
+// commitDeletions returns the leaf of the deletions, if there are any.
+func (d *deletion) commitDeletions() (leafIndex uint64, leafHash audit.Hash) {
 	if len(d.outcome.Writes) == 0 {
-		return
+		return 0, audit.Hash{}
 	}
-	status := d.expiry.Status
+	return d.appendLeaf(d.version.CodeHash[:], state.GetRunTime(d.base.Metadata))
+}
+
+// appendLeaf binds all the deletions that this partition has decided. Its record in the change feed lists the local ones.
+func (d *deletion) appendLeaf(codeHash []byte, unixNanos int64) (leafIndex uint64, leafHash audit.Hash) {
+	status, localWrites := d.expiry.Status, d.outcome.Writes
+	d.outcome.Writes = append(d.outcome.Writes, d.remoteWrites...)
 	d.Ledger.RequireArchiving()
-	d.Ledger.AppendLeaf(&auditlog.LeafInput{
-		Kind: audit.KindExpiry, CodeHash: bytes.Clone(d.version.CodeHash[:]), UnixNanos: state.GetRunTime(d.base.Metadata), Outcome: &d.outcome,
+	leafIndex, leafHash = d.Ledger.AppendLeaf(&auditlog.LeafInput{
+		Kind: audit.KindExpiry, CodeHash: bytes.Clone(codeHash), UnixNanos: unixNanos, Outcome: &d.outcome,
 		RequestHash: d.base.Buffers.Digester.AddString(status.Module).AddUint64(uint64(status.FloorUnixNanos)).Sum(), Seed: d.base.Entry.DeriveSeed(),
 	})
-	if changes := d.Ledger.GetChangeLog(); changes.IsRecording {
-		changes.RecordChanges(&d.outcome)
+	if d.outcome.Writes = localWrites; d.Ledger.GetChangeLog().IsRecording {
+		d.Ledger.GetChangeLog().RecordChanges(&d.outcome)
 	}
+	return leafIndex, leafHash
 }

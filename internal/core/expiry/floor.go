@@ -5,6 +5,10 @@
 // above that row's time, and can refuse to repeat its command. journal/row-expiry.md has the whole argument.
 //
 // A floor comes with the names of the tables that expire under it, and a version that ignores one of those does not run.
+//
+// A pass offers each row below the floor to its handler, which can name dependents on any partition. Such an owner is deleted
+// with all of them in one transaction (transaction.go). marks.go, round.go and protocol4.go replay the earlier protocols,
+// and finish what those have left.
 package expiry
 
 import (
@@ -52,7 +56,7 @@ func (f *Floors) raiseFloor(module string, unixNanos int64) *corepb.ExpiryState 
 	if expiry == nil {
 		// A floor of 0 seconds would tell a handler that nothing has expired.
 		status := &wire.ExpiryStatus{Module: strings.Clone(module), FloorUnixNanos: state.NanosPerSecond, UndatedUnixNanos: f.metadata.LogUnixNanos}
-		expiry = &corepb.ExpiryState{Status: status}
+		expiry = &corepb.ExpiryState{Status: status, HasAdoptedDependents: version.AtomicExpiry.AppliesAt(f.metadata.Version)}
 		f.metadata.Expiries = append(f.metadata.Expiries, expiry)
 	}
 	expiry.Status.FloorUnixNanos = max(expiry.Status.FloorUnixNanos, unixNanos)
@@ -124,9 +128,35 @@ func (f *Floors) ListFloors() (floors []*corepb.ExpiryFloor) {
 
 // RecordActivation takes the replaced version, which may be nil. If that had other time fields, it has written rows without a time until now.
 func (f *Floors) RecordActivation(replaced, activated *modules.Version) {
-	if expiry := state.FindExpiry(f.metadata, activated.Manifest.Module); expiry != nil && (replaced == nil || !activated.HasSameTimeFields(replaced.Module)) {
+	expiry := state.FindExpiry(f.metadata, activated.Manifest.Module)
+	if expiry == nil {
+		return
+	}
+	if replaced == nil || !activated.HasSameTimeFields(replaced.Module) {
 		expiry.Status.UndatedUnixNanos = f.metadata.LogUnixNanos
 	}
+	if version.AtomicExpiry.AppliesAt(f.metadata.Version) && (replaced == nil || !listsSameRowKeys(replaced, activated)) {
+		recordUnlistedAccess(expiry)
+	}
+}
+
+// RecordVersion precedes the change of Metadata.version to that of an entry.
+func (f *Floors) RecordVersion(entryVersion uint32) {
+	if version.AtomicExpiry.BeginsBetween(f.metadata.Version, entryVersion) {
+		for _, expiry := range f.metadata.Expiries {
+			recordUnlistedAccess(expiry)
+		}
+	}
+}
+
+// recordUnlistedAccess lets each stored intent keep all the dependents of its entity. None awaits a time above the floor.
+func recordUnlistedAccess(expiry *corepb.ExpiryState) {
+	expiry.UnlistedAccessUnixSeconds = expiry.Status.FloorUnixNanos / state.NanosPerSecond
+}
+
+// listsSameRowKeys reports whether the intents of both versions list the rows of the same tables in Intent.awaited_row_keys.
+func listsSameRowKeys(a, b *modules.Version) bool {
+	return a == b || a.HasSameTimeFields(b.Module) && slices.Equal(a.ListExpiringNames(), b.ListExpiringNames())
 }
 
 // FindDueStep returns the step of the module whose pass has read the fewest rows, among those that are running or are due at unixNanos, or nil.
@@ -162,11 +192,21 @@ func (f *Floors) CountSteps() (stepCount uint64) {
 	return stepCount
 }
 
-// LimitAwaitedTime takes a new intent with its code hash. It may have been emitted on a partition with a higher floor than that of its rows.
+// LimitAwaitedTime takes a new intent with its code hash. It may have been emitted on a partition with a higher floor than that of its rows,
+// or under a protocol or version that does not list the dependents that it needs.
 func (f *Floors) LimitAwaitedTime(intent *wire.Intent) {
-	if intent.AwaitedUnixSeconds != 0 {
-		status := state.FindExpiry(f.metadata, f.modules.GetModuleName(intent.CodeHash)).GetStatus()
-		intent.AwaitedUnixSeconds = min(intent.AwaitedUnixSeconds, status.GetFloorUnixNanos()/state.NanosPerSecond)
+	if intent.AwaitedUnixSeconds == 0 {
+		return
+	}
+	module := f.modules.GetModuleName(intent.CodeHash)
+	expiry := state.FindExpiry(f.metadata, module)
+	intent.AwaitedUnixSeconds = min(intent.AwaitedUnixSeconds, expiry.GetStatus().GetFloorUnixNanos()/state.NanosPerSecond)
+	if !version.AtomicExpiry.AppliesAt(f.metadata.Version) {
+		return
+	}
+	emitting, active := f.modules.GetVersion(intent.CodeHash), f.modules.GetActiveVersion(module)
+	if !intent.HasAwaitedRowKeys || emitting == nil || active == nil || !listsSameRowKeys(emitting, active) {
+		intent.AwaitedUnixSeconds = min(intent.AwaitedUnixSeconds, expiry.GetUnlistedAccessUnixSeconds())
 	}
 }
 

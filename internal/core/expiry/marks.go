@@ -1,5 +1,7 @@
 package expiry
 
+// Only protocol 5 creates marks. Later passes delete the rows of those that are due, after which this file only replays.
+//
 // A dependent's key may have a new row as soon as its owner is gone. So a dependent that is not deleted in its owner's
 // entry has a mark from before that entry, which stands for the row as it was then. A write of the row removes the mark, and
 // only a marked row is deleted. That also holds for a checked dependent: an update and a new row of another owner can be the
@@ -11,6 +13,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/library/schema"
 )
 
 // The byte after the module in a key of state.DependentPrefix.
@@ -94,7 +98,7 @@ func (d *deletion) deleteOrMark(row *wire.DependentRow) bool {
 
 // tryDeleteStoredDependent takes a record of state.DependentPrefix, and is false if its row is due and stays.
 func (d *deletion) tryDeleteStoredDependent(record *corepb.Row) bool {
-	if record.Key[1+len(d.expiry.Status.Module)] == unmarkedKind {
+	if isUnmarkedRecord(d.expiry, record.Key) {
 		row := &wire.DependentRow{}
 		d.base.Store.DecodeRecord(record.Key, record.Value, row)
 		d.base.Store.Delete(record.Key)
@@ -107,4 +111,65 @@ func (d *deletion) tryDeleteStoredDependent(record *corepb.Row) bool {
 	}
 	d.storeMark(mark)
 	return false
+}
+
+// isInUse reports whether a row of entity with the time unixSeconds must stay, whatever its handler says.
+func (d *deletion) isInUse(entity string, unixSeconds int64) bool {
+	return d.Holds.IsLocked(entity) || d.Outboxes.IsRowAwaited(entity, unixSeconds)
+}
+
+// tryDeleteDependent reports whether the row of mark, whose owner has been deleted, is gone. Otherwise it may change mark.
+func (d *deletion) tryDeleteDependent(mark *corepb.DependentMark) bool {
+	row, key := mark.Row, makeRowKey(mark.Row)
+	stored := d.base.Store.Get(key)
+	if stored == nil {
+		return true
+	}
+	if !d.canExpireTable(row) || d.isBudgetSpent() || d.isInUse(row.Entity, mark.UnixSeconds) || row.NeedsCheck && !d.hasFuel() {
+		return false
+	}
+	if row.NeedsCheck && !d.checkDependent(key, stored) {
+		d.renewMark(mark)
+		return false
+	}
+	d.deleteDependent(key)
+	return true
+}
+
+// canExpireTable requires an expiry handler of the table of row, also if nothing calls it. Only that declaration bars the versions
+// that rely on the table's rows.
+func (d *deletion) canExpireTable(row *wire.DependentRow) bool {
+	entityType, _ := placement.ParseEntity(row.Entity)
+	if !d.hasTable(row) {
+		return false
+	}
+	if d.version.FindExpiry(entityType, row.Table) == nil {
+		d.expiry.FailedRowCount++
+		return false
+	}
+	return slices.Contains(d.expiry.ExpiringNames, schema.FormatTableName(entityType, row.Table))
+}
+
+// checkDependent reports whether the handler of its own table lets the dependent under key expire.
+func (d *deletion) checkDependent(key, stored []byte) bool {
+	decision := d.offerRow(key, stored)
+	if len(decision.GetDependents()) > 0 { // A chain could be of any length.
+		d.expiry.FailedRowCount++
+		return false
+	}
+	return decision != nil
+}
+
+// offerRow returns nil unless the handler of its table lets the row under key, whose value is stored, expire.
+func (d *deletion) offerRow(key, stored []byte) *wire.ExpiryDecision {
+	if d.findExpiry(key) == nil {
+		return nil
+	}
+	decision := d.runHandler(key, stored)
+	if decision == nil {
+		d.expiry.FailedRowCount++
+	} else if decision.Keep {
+		return nil
+	}
+	return decision
 }

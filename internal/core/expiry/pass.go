@@ -61,31 +61,36 @@ func resetPass(expiry *corepb.ExpiryState) {
 	expiry.Cursor, expiry.VisitedCount, expiry.KeptRowCount, expiry.FailedRowCount = nil, 0, 0, 0
 }
 
-// stepRules has what differs between a deletion and an uncheckedDeletion.
+// stepRules has what differs between an atomicStep, the deletion of protocol 5 and an uncheckedDeletion.
 type stepRules interface {
 	// newKeyFilter returns a function that reports whether the stored row of an effect key is due.
 	newKeyFilter() func(stored []byte) bool
 	tryDeleteStoredDependent(record *corepb.Row) bool
 	tryDeleteOwner(key, stored []byte) bool
-	sendMessages()
+	// finishStep sends the messages of the earlier protocols, or returns the attempts.
+	finishStep() []*corepb.Attempt
 }
 
-// ApplyStep continues the pass of module. A step that no longer applies only counts, so that its leader proposes the next.
-func (s *Sweeper) ApplyStep(module string) {
+// ApplyStep continues the pass of module, and returns the attempts that the caller must begin.
+// A step that no longer applies only counts, so that its leader proposes the next.
+func (s *Sweeper) ApplyStep(module string) (attempts []*corepb.Attempt) {
 	expiry := state.FindExpiry(s.base.Metadata, module)
 	if expiry == nil {
-		return
+		return nil
 	}
 	expiry.Status.StepCount++
 	d := s.beginDeletion(expiry)
 	if expiry.Status.RetentionNanos == 0 || d.version == nil {
-		return
+		return nil
 	}
 	var rules stepRules = d
 	if !d.isChecked {
 		rules = d.beginUnchecked()
 	} else if s.Floors.addExpiringNames(expiry, d.version.ListExpiringNames()); !s.Outboxes.CountEarlierIntents() {
-		return
+		return nil
+	}
+	if d.isAtomic {
+		rules = &atomicStep{deletion: d}
 	}
 	due, nextKey := d.findDueRows(rules.newKeyFilter())
 	for _, row := range due {
@@ -98,10 +103,11 @@ func (s *Sweeper) ApplyStep(module string) {
 		}
 	}
 	d.commitDeletions()
-	rules.sendMessages()
+	attempts = rules.finishStep()
 	if expiry.Cursor, expiry.Status.NextPassUnixNanos = nextKey, 0; nextKey == nil {
 		s.finishPass(expiry)
 	}
+	return attempts
 }
 
 func (s *Sweeper) finishPass(expiry *corepb.ExpiryState) {

@@ -70,8 +70,17 @@ func (d uncheckedDeletion) tryDeleteOwner(key, stored []byte) bool {
 
 func (d uncheckedDeletion) deleteOrDefer(row *wire.DependentRow) {
 	if !d.tryDeleteUnmarked(row) {
-		d.base.Store.WriteRecord(makeDependentKey(d.expiry, unmarkedKind, makeRowKey(row)), row)
+		d.storeUnmarked(row)
 	}
+}
+
+func (d *deletion) storeUnmarked(row *wire.DependentRow) {
+	d.base.Store.WriteRecord(makeDependentKey(d.expiry, unmarkedKind, makeRowKey(row)), row)
+}
+
+// isUnmarkedRecord takes a key of state.DependentPrefix.
+func isUnmarkedRecord(expiry *corepb.ExpiryState, recordKey []byte) bool {
+	return recordKey[1+len(expiry.Status.Module)] == unmarkedKind
 }
 
 func (d uncheckedDeletion) tryDeleteUnmarked(row *wire.DependentRow) bool {
@@ -91,22 +100,27 @@ func (d uncheckedDeletion) tryDeleteUnmarked(row *wire.DependentRow) bool {
 	return true
 }
 
-func (d uncheckedDeletion) sendMessages() {
+func (d uncheckedDeletion) finishStep() []*corepb.Attempt {
 	status := d.expiry.Status
 	for _, partition := range slices.Sorted(maps.Keys(d.remoteRows)) {
 		d.Channels.SendMessage(partition, &corepb.ChannelMessage{Body: &corepb.ChannelMessage_ExpiredDependents{ExpiredDependents: &corepb.ExpiredDependents{
 			Floor: &corepb.ExpiryFloor{Module: status.Module, UnixNanos: status.FloorUnixNanos}, Rows: d.remoteRows[partition],
 		}}})
 	}
+	return nil
 }
 
 // applyDependents takes the message of a partition that has deleted their owners under protocol 4.
 func (s *Sweeper) applyDependents(message *corepb.ExpiredDependents) {
 	d := s.beginMessage(message.Floor)
 	for _, dependent := range message.Rows {
-		if d.isChecked {
+		switch {
+		case d.isAtomic:
+			d.expiry.HasAdoptedDependents = false
+			d.storeUnmarked(dependent)
+		case d.isChecked:
 			d.adoptUnmarked(dependent)
-		} else {
+		default:
 			d.beginUnchecked().deleteOrDefer(dependent)
 		}
 	}
@@ -118,7 +132,18 @@ func (d *deletion) adoptUnmarked(row *wire.DependentRow) (isFinished bool) {
 	return !row.NeedsCheck || d.deleteOrMark(row)
 }
 
-// mayHaveUnmarkedDependents is true from the upgrade until a pass has adopted every record of protocol 4.
+// tryDropUnmarked takes a record of protocol 4 from protocol 6 on, and is false while its row exists. The record does not show
+// whether a command has since written that row for a new owner, so it deletes nothing. It only keeps the row in the count of the
+// kept ones, until the row is written or deleted.
+func (d *deletion) tryDropUnmarked(recordKey []byte) bool {
+	if d.base.Store.Get(recordKey[len(makeDependentKey(d.expiry, unmarkedKind, nil)):]) != nil {
+		return false
+	}
+	d.base.Store.Delete(recordKey)
+	return true
+}
+
+// mayHaveUnmarkedDependents is true from the upgrade until a pass has left no record of protocol 4.
 func (s *Sweeper) mayHaveUnmarkedDependents(expiry *corepb.ExpiryState) bool {
 	return !expiry.HasAdoptedDependents && version.CheckedExpiry.AppliesAt(s.base.Metadata.Version)
 }

@@ -1,6 +1,7 @@
 package expiry
 
-// An owner with dependents on other partitions is deleted in a round of three moves:
+// This file replays protocol 5, and cancels the rounds that are in flight at the upgrade. Under that protocol, an owner
+// with dependents on other partitions is deleted in a round of three moves:
 //
 //  1. The round visits those partitions. Each marks the dependents that it has.
 //  2. It returns, and the owner is judged again. It is deleted if it is unchanged and its handler names the same dependents.
@@ -16,6 +17,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
 )
@@ -45,14 +47,62 @@ func (s *Sweeper) ApplyMessage(message *corepb.ChannelMessage) bool {
 	return true
 }
 
-func (d *deletion) listRemotePartitions(owner *corepb.ExpiringOwner) (partitions []uint32) {
+// isUnreachable keeps the channel to a partition that is down from growing by a message for each step.
+func (d *deletion) isUnreachable(row *wire.DependentRow) bool {
+	return slices.Contains(d.base.Entry.OverduePeers, uint32(d.base.Locator.GetPartition(row.Entity)))
+}
+
+// judgeOwner returns nil unless the row under key, which is below the floor, may be deleted now.
+func (d *deletion) judgeOwner(key, stored []byte) *corepb.ExpiringOwner {
+	unixSeconds := d.getRowTime(d.findExpiry(key), stored)
+	if d.isInUse(state.GetRowEntity(key), unixSeconds) {
+		return nil
+	}
+	decision := d.offerRow(key, stored)
+	if decision == nil {
+		return nil
+	}
+	owner := &corepb.ExpiringOwner{RowKey: key}
+	for _, row := range decision.Dependents {
+		owner.Dependents = append(owner.Dependents, &corepb.DependentMark{Row: row, UnixSeconds: unixSeconds})
+	}
+	return owner
+}
+
+// tryDeleteOwner reports whether a row that the step has found below the floor is gone, or has joined a round.
+func (d *deletion) tryDeleteOwner(key, stored []byte) bool {
+	if d.isDeletedAsDependent(key) {
+		return true
+	}
+	owner := d.judgeOwner(key, stored)
+	if owner == nil || slices.ContainsFunc(owner.Dependents, func(mark *corepb.DependentMark) bool { return d.isUnreachable(mark.Row) }) {
+		return false
+	}
+	if route := d.listMarkPartitions(owner); len(route) > 0 {
+		owner.RowChecksum = crc32.ChecksumIEEE(stored)
+		d.addToRound(owner, route)
+	} else {
+		d.deleteOwner(owner)
+	}
+	return true
+}
+
+// deleteOwner also takes its local dependents.
+func (d *deletion) deleteOwner(owner *corepb.ExpiringOwner) {
+	d.deleteRow(owner.RowKey)
 	for _, mark := range owner.Dependents {
-		if partition := d.base.Locator.GetPartition(mark.Row.Entity); partition != d.base.Partition {
-			partitions = append(partitions, uint32(partition))
+		if d.base.Locator.IsLocal(mark.Row.Entity) {
+			d.deleteOrMark(mark.Row)
 		}
 	}
-	slices.Sort(partitions)
-	return slices.Compact(partitions)
+}
+
+func (d *deletion) listMarkPartitions(owner *corepb.ExpiringOwner) []uint32 {
+	var rows []*wire.DependentRow
+	for _, mark := range owner.Dependents {
+		rows = append(rows, mark.Row)
+	}
+	return d.listRemotePartitions(rows)
 }
 
 func (d *deletion) addToRound(owner *corepb.ExpiringOwner, remotePartitions []uint32) {
@@ -66,11 +116,12 @@ func (d *deletion) addToRound(owner *corepb.ExpiringOwner, remotePartitions []ui
 	d.rounds[index].Owners = append(d.rounds[index].Owners, owner)
 }
 
-// sendMessages begins the rounds of a step.
-func (d *deletion) sendMessages() {
+// finishStep begins the rounds.
+func (d *deletion) finishStep() []*corepb.Attempt {
 	for _, round := range d.rounds {
 		d.forwardRound(round)
 	}
+	return nil
 }
 
 func (d *deletion) forwardRound(round *corepb.ExpiryRound) {
@@ -80,6 +131,11 @@ func (d *deletion) forwardRound(round *corepb.ExpiryRound) {
 }
 
 func (d *deletion) markDependents(round *corepb.ExpiryRound) {
+	if d.isAtomic {
+		round.IsCancelled, round.RemainingRoute = true, round.RemainingRoute[len(round.RemainingRoute)-1:]
+		d.forwardRound(round)
+		return
+	}
 	for _, owner := range round.Owners {
 		for _, mark := range owner.Dependents {
 			if round.RetryCount == 0 && d.base.Locator.IsLocal(mark.Row.Entity) && d.base.Store.Get(makeRowKey(mark.Row)) != nil {
@@ -94,9 +150,7 @@ func (d *deletion) markDependents(round *corepb.ExpiryRound) {
 }
 
 func (d *deletion) finishRound(round *corepb.ExpiryRound) {
-	// A cold start of any partition begins a payment hold, during which no row is deleted.
-	mayDelete := !round.IsCancelled && d.version != nil && d.expiry.Status.RetentionNanos > 0 &&
-		round.Epoch == d.Lineage.GetEpoch() && round.PeerFenceUnixNanos == d.base.Metadata.PeerFenceUnixNanos
+	mayDelete := !round.IsCancelled && !d.isAtomic && d.mayFinishDeletions(round.Epoch, round.PeerFenceUnixNanos)
 	marksByPartition := map[group.ID][]*corepb.DependentMark{}
 	var lockedOwners []*corepb.ExpiringOwner
 	for _, owner := range round.Owners {
@@ -119,7 +173,7 @@ func (d *deletion) finishRound(round *corepb.ExpiryRound) {
 	}
 	if len(lockedOwners) > 0 {
 		round.Owners, round.RetryCount = lockedOwners, round.RetryCount+1
-		round.RemainingRoute = []uint32{d.listRemotePartitions(lockedOwners[0])[0], uint32(d.base.Partition)}
+		round.RemainingRoute = []uint32{d.listMarkPartitions(lockedOwners[0])[0], uint32(d.base.Partition)}
 		d.forwardRound(round)
 	}
 }

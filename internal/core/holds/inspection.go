@@ -69,10 +69,10 @@ func (t *Table) ListParticipantHolds() *ParticipantHolds {
 
 // isCommandHoldAt reports whether h may have been added by the entry at lastIndex, and may end with writes. It accepts nil.
 func (h *Hold) isCommandHoldAt(lastIndex uint64) bool {
-	return h != nil && h.addedIndex <= lastIndex && len(h.Attempt.GetCommand().GetId()) > 0
+	return h != nil && h.addedIndex <= lastIndex && (len(h.Attempt.GetCommand().GetId()) > 0 || h.Attempt.Expiry != nil)
 }
 
-// IsLockedByCommand reports whether the attempt of a command has held entity since the entry at lastIndex.
+// IsLockedByCommand reports whether the attempt of a command, or of expiry, has held entity since the entry at lastIndex.
 func (t *Table) IsLockedByCommand(entity string, lastIndex uint64) bool {
 	return t.lockedEntities[entity].isCommandHoldAt(lastIndex)
 }

@@ -126,6 +126,17 @@ func (t *Table) HasStalledRoute() bool {
 	return false
 }
 
+// IsExpiryContended reports whether an attempt of expiry of this home has had to restart, and is not stalled at unixNanos.
+// Further steps would only compete with it for the same locks.
+func (t *Table) IsExpiryContended(unixNanos int64) bool {
+	return slices.ContainsFunc(t.routes.active, func(route *homeRoute) bool {
+		return slices.ContainsFunc(route.holds, func(held *Hold) bool {
+			attempt := held.Attempt
+			return attempt.Expiry != nil && attempt.RestartCount > 0 && unixNanos-attempt.UnixNanos < StalledRouteNanos+state.GetAttemptDelayNanos(t.metadata)
+		})
+	})
+}
+
 // isStalled takes the undecided attempts of one route.
 func (t *Table) isStalled(undecided []*Hold) bool {
 	index := slices.IndexFunc(undecided, func(held *Hold) bool { return !held.IsOvertaken })

@@ -26,6 +26,7 @@ func (c *checker) checkMarks() {
 }
 
 // checkAwaitedTimes requires that each intent and tracked payment before the cursor is counted once, at its time or an earlier one.
+// A row that an intent lists counts as a further entity.
 func (c *checker) checkAwaitedTimes() {
 	if len(c.metadata.AwaitedCursor) == 0 {
 		return
@@ -41,6 +42,9 @@ func (c *checker) checkAwaitedTimes() {
 			}
 			if intent := payment.Intent; bytes.Compare(key, c.metadata.AwaitedCursor) < 0 {
 				timesByEntity[intent.Entity] = append(timesByEntity[intent.Entity], intent.AwaitedUnixSeconds)
+				for _, rowKey := range intent.AwaitedRowKeys {
+					timesByEntity[string(rowKey[1:])] = append(timesByEntity[string(rowKey[1:])], 0)
+				}
 			}
 		})
 	}

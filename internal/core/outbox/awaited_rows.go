@@ -4,6 +4,9 @@ package outbox
 // either above the floor of the emitting run or accessed by it. Intent.awaited_unix_seconds bounds both. So one small record
 // for each entity counts its intents and tracked payments by that time, and expiry keeps the rows from the earliest on.
 //
+// A dependent has the time of its owner, which the emitting run need not access. So from protocol 6 an intent also lists the
+// accessed rows of its entity that have no time field, and each of those has a record of its own.
+//
 // Keeping all the rows of an entity with an unfinished payment would never expire those of a busy payee.
 // A partition counts nothing until it has a floor, and then counts its earlier intents in steps.
 
@@ -28,6 +31,14 @@ const (
 
 func makeAwaitedKey(entity string) []byte { return append([]byte{state.DependentPrefix, 0}, entity...) }
 
+// makeAwaitedRowKey follows that of the row's entity, since the row's key begins with the entity and a zero byte.
+func makeAwaitedRowKey(rowKey []byte) []byte { return append(makeAwaitedKey(""), rowKey[1:]...) }
+
+// IsRowKeyAwaited reports whether an unfinished payment lists the row under rowKey. It requires that CountEarlierIntents has finished.
+func (o *Table) IsRowKeyAwaited(rowKey []byte) bool {
+	return o.Store.Get(makeAwaitedRowKey(rowKey)) != nil
+}
+
 // IsRowAwaited reports whether an unfinished payment may need a row of entity whose time is unixSeconds.
 func (o *Table) IsRowAwaited(entity string, unixSeconds int64) bool {
 	times := &corepb.AwaitedTimes{}
@@ -40,9 +51,16 @@ func (o *Table) countAwaitedRows(storeKey []byte, intent *wire.Intent, change fu
 	if bytes.Compare(storeKey, o.metadata.AwaitedCursor) >= 0 {
 		return
 	}
-	key, times := makeAwaitedKey(intent.Entity), &corepb.AwaitedTimes{}
+	o.changeAwaitedTimes(makeAwaitedKey(intent.Entity), intent.AwaitedUnixSeconds, change)
+	for _, rowKey := range intent.AwaitedRowKeys {
+		o.changeAwaitedTimes(makeAwaitedRowKey(rowKey), 0, change)
+	}
+}
+
+func (o *Table) changeAwaitedTimes(key []byte, unixSeconds int64, change func(*corepb.AwaitedTimes, int64)) {
+	times := &corepb.AwaitedTimes{}
 	o.Store.ReadRecord(key, times)
-	if change(times, intent.AwaitedUnixSeconds); len(times.Counts) == 0 {
+	if change(times, unixSeconds); len(times.Counts) == 0 {
 		o.Store.Delete(key)
 	} else {
 		o.Store.WriteRecord(key, times)

@@ -80,6 +80,7 @@ func CopyIdentity(intent *wire.Intent) *wire.Intent {
 	return &wire.Intent{
 		Gateway: intent.Gateway, Key: intent.Key, Effect: intent.Effect, Entity: intent.Entity,
 		CreatedUnixNanos: intent.CreatedUnixNanos, LeafIndex: intent.LeafIndex, AwaitedUnixSeconds: intent.AwaitedUnixSeconds,
+		AwaitedRowKeys: intent.AwaitedRowKeys,
 	}
 }
 

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -44,13 +45,18 @@ func (w *Workspace) checkExpiringNames(expiry *corepb.ExpiryState) error {
 		name, w.version.CodeHash, expiry.Status.Module)
 }
 
-// recordRowTime takes a row that the handler has read or written.
-func (w *Workspace) recordRowTime(entity *touchedEntity, table, row []byte) {
+// maxAwaitedRowKeyCount bounds Intent.awaited_row_keys. An intent that would list more awaits every row of its entity.
+const maxAwaitedRowKeyCount = 64
+
+// recordRowAccess takes a row that the handler has read or written, with its store key.
+func (w *Workspace) recordRowAccess(entity *touchedEntity, table, rowKey, row []byte) {
 	if !w.tracksRowTimes {
 		return
 	}
 	entityType, _ := placement.ParseEntity(entity.name)
-	if declared := w.version.FindExpiry(entityType, string(table)); declared != nil && declared.TimeField != "" {
+	switch declared := w.version.FindExpiry(entityType, string(table)); {
+	case declared == nil:
+	case declared.TimeField != "":
 		unixSeconds := max(declared.ReadUnixSeconds(row), 0)
 		if !w.hasRowTime || unixSeconds < w.earliestRowUnixSeconds {
 			w.hasRowTime, w.earliestRowUnixSeconds = true, unixSeconds
@@ -58,19 +64,42 @@ func (w *Workspace) recordRowTime(entity *touchedEntity, table, row []byte) {
 		for _, intent := range w.intents {
 			intent.AwaitedUnixSeconds = min(intent.AwaitedUnixSeconds, unixSeconds)
 		}
+	case version.AtomicExpiry.AppliesAt(w.runner.metadata.Version):
+		rowKey = w.copyBytes(rowKey)
+		w.dependentKeys = append(w.dependentKeys, rowKey)
+		for _, intent := range w.intents {
+			if intent.Entity == entity.name {
+				addAwaitedRowKey(intent, rowKey)
+			}
+		}
 	}
 }
 
-// getAwaitedTime returns the earliest time of a row that the callback of a new intent may need, or 0 for any.
-func (w *Workspace) getAwaitedTime() (unixSeconds int64) {
+// setAwaitedRows gives a new intent of entity the rows that its callback may need. An awaited time of 0 stands for all.
+func (w *Workspace) setAwaitedRows(intent *wire.Intent, entity string) {
 	if !w.tracksRowTimes {
-		return 0
+		return
 	}
-	unixSeconds = state.FindExpiry(w.runner.metadata, w.version.Manifest.Module).GetStatus().GetFloorUnixNanos() / state.NanosPerSecond
+	intent.AwaitedUnixSeconds = state.FindExpiry(w.runner.metadata, w.version.Manifest.Module).GetStatus().GetFloorUnixNanos() / state.NanosPerSecond
 	if w.hasRowTime {
-		return min(unixSeconds, w.earliestRowUnixSeconds)
+		intent.AwaitedUnixSeconds = min(intent.AwaitedUnixSeconds, w.earliestRowUnixSeconds)
 	}
-	return unixSeconds
+	intent.HasAwaitedRowKeys = version.AtomicExpiry.AppliesAt(w.runner.metadata.Version)
+	for _, rowKey := range w.dependentKeys {
+		if state.GetRowEntity(rowKey) == entity {
+			addAwaitedRowKey(intent, rowKey)
+		}
+	}
+}
+
+func addAwaitedRowKey(intent *wire.Intent, rowKey []byte) {
+	switch {
+	case intent.AwaitedUnixSeconds == 0 || slices.ContainsFunc(intent.AwaitedRowKeys, func(listed []byte) bool { return bytes.Equal(listed, rowKey) }):
+	case len(intent.AwaitedRowKeys) == maxAwaitedRowKeyCount:
+		intent.AwaitedUnixSeconds, intent.AwaitedRowKeys = 0, nil
+	default:
+		intent.AwaitedRowKeys = append(intent.AwaitedRowKeys, rowKey)
+	}
 }
 
 // makeKeyRow returns the row of an effect key that has none. Only a key that ends with a date can expire, and only once that

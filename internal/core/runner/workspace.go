@@ -69,6 +69,8 @@ type Workspace struct {
 	// usedReads are those of fetched that have answered a read exactly.
 	usedReads []*corepb.Read
 	calls     callStack
+	// dependentKeys are the store keys of the accessed rows that expire only as dependents.
+	dependentKeys [][]byte
 
 	invocation execution.Invocation
 	outcome    corepb.Outcome
@@ -116,6 +118,8 @@ func (w *Workspace) Reset() {
 	}
 	w.runState, w.entities, w.buffer, w.usedReads = runState{}, w.entities[:0], w.buffer[:0], w.usedReads[:0]
 	w.writes, w.intents = w.writes[:0], w.intents[:0]
+	clear(w.dependentKeys)
+	w.dependentKeys = w.dependentKeys[:0]
 }
 
 // resetOutcome is Reset, and also invalidates the outcome of the last run.
@@ -255,7 +259,7 @@ func (w *Workspace) Get(entityName, table, key []byte) ([]byte, bool, error) {
 	if err != nil || len(stored) == 0 {
 		return nil, false, err
 	}
-	w.recordRowTime(entity, table, stored[1:])
+	w.recordRowAccess(entity, table, w.key, stored[1:])
 	return stored[1:], true, nil
 }
 
@@ -354,7 +358,7 @@ func (w *Workspace) Scan(entityName, table, start, end []byte, limit int) ([]exe
 	page := make([]execution.Row, min(limit, len(rows)))
 	for index := range page {
 		page[index] = execution.Row{Key: string(rows[index].Key[len(w.key):]), Value: rows[index].Value[1:]}
-		w.recordRowTime(entity, table, page[index].Value)
+		w.recordRowAccess(entity, table, rows[index].Key, page[index].Value)
 	}
 	return page, nil
 }
@@ -410,7 +414,7 @@ func (w *Workspace) Put(entityName, table, key, value []byte) error {
 	if err := w.countRemovedEntries(entity, table); err != nil {
 		return err
 	}
-	w.recordRowTime(entity, table, value)
+	w.recordRowAccess(entity, table, w.key, value)
 	return w.writeKey(entity, w.copyRow(value))
 }
 
@@ -526,7 +530,7 @@ func (w *Workspace) Emit(entityName, effectName, businessKey, payload []byte) er
 	w.buffer = audit.EffectKeyEncoding.AppendEncode(w.buffer, keyHash[:EffectKeyHashBytes])
 	intent := inplace.ExtendList(&w.intents)
 	*intent = wire.Intent{}
-	intent.AwaitedUnixSeconds = w.getAwaitedTime()
+	w.setAwaitedRows(intent, entity.name)
 	intent.Key = unsafe.String(&w.buffer[keyOffset], len(w.buffer)-keyOffset)
 	intent.Gateway, intent.Effect, intent.Entity, intent.Payload = effect.Gateway, effect.Name, entity.name, w.copyBytes(payload)
 	if effect.LookupAfterNanos > 0 && version.TrackedPayments.AppliesAt(w.runner.metadata.Version) {

@@ -163,10 +163,15 @@ func hasSecondByte(expected byte) func(key []byte) bool {
 	return func(key []byte) bool { return len(key) > 1 && key[1] == expected }
 }
 
-func findRowEntity(key, _ []byte) (string, error)     { return GetRowEntity(key), nil }
-func findDedupHome(key, _ []byte) (string, error)     { return string(key[dedupHomeOffset:]), nil }
-func findAwaitedEntity(key, _ []byte) (string, error) { return string(key[2:]), nil }
-func findReferenceOwner(_, _ []byte) (string, error)  { return ReferenceOwnerEntity, nil }
+func findRowEntity(key, _ []byte) (string, error)    { return GetRowEntity(key), nil }
+func findDedupHome(key, _ []byte) (string, error)    { return string(key[dedupHomeOffset:]), nil }
+func findReferenceOwner(_, _ []byte) (string, error) { return ReferenceOwnerEntity, nil }
+
+// findAwaitedEntity takes the record of an entity, or of one of its rows.
+func findAwaitedEntity(key, _ []byte) (string, error) {
+	entity, _, _ := bytes.Cut(key[2:], []byte{0})
+	return string(entity), nil
+}
 
 // findDependentEntity skips the module, and the kind, which is 0 or 1.
 func findDependentEntity(key, _ []byte) (string, error) {

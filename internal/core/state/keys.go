@@ -14,7 +14,7 @@ import (
 // Integers are big-endian, and 0 is a NUL separator. key_owners.go must classify each prefix.
 const (
 	DeclinedPrefix      = 'D'                    // idempotency key that an operator has resolved as declined -> RowFormat
-	DependentPrefix     = 'E'                    // module, kind, row key -> see package expiry; 0, entity -> AwaitedTimes
+	DependentPrefix     = 'E'                    // module, kind, row key -> see package expiry; 0, entity or row key -> AwaitedTimes
 	FinishedKeysPrefix  = 'F'                    // log time, log index -> RowFormat, the wire.FinishedKey of each intent that the entry has finished
 	GatewayConfigsKey   = 'G'                    // -> log time, Entry.gateway_configs
 	CallerHoldPrefix    = 'H'                    // wire.FormatCallerKey -> RowFormat, end of the held origins or 0, time of the last revocation

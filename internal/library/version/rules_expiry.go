@@ -8,3 +8,7 @@ const (
 	// CompletionFallback delivers the completion of a job's run to the starting version if the active one has no handler for it.
 	CompletionFallback Rule = Fifth
 )
+
+// AtomicExpiry deletes an owner with all its dependents in one transaction, or nothing. An intent lists the dependents
+// that its run has accessed, and no record of protocol 4 deletes a row.
+const AtomicExpiry Rule = Sixth

@@ -79,6 +79,7 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: entryMemory{state.GetMemoryCharge(), outputs},
 		IsMemoryOverloaded: state.GetMemoryCharge().IsOverloaded, Outputs: outputs,
 		Ticker: n.ticker, Ranking: &n.ranking, CountReplicas: n.directory.CountPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
+		ExpiryActivity:      &n.expiryActivity,
 		RoundTrips:          n.roundTrips,
 		GetTimeFloor:        n.timeBarrier.GetFloorUnixNanos,
 		GetCatalog:          n.GetCatalog,

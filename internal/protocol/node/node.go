@@ -31,6 +31,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/node/report"
 	"github.com/nivara-health/quorate/internal/protocol/node/router"
 	"github.com/nivara-health/quorate/internal/protocol/node/timebarrier"
+	"github.com/nivara-health/quorate/internal/protocol/partition/backgroundstep"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 	"github.com/nivara-health/quorate/internal/protocol/partition/release"
@@ -130,6 +131,7 @@ type Node struct {
 	creationTime     time.Duration
 	ticker           *tick.Ticker
 	ranking          tick.Ranking
+	expiryActivity   backgroundstep.Activity
 	roundTrips       *roundtrip.Table
 	config           Config
 	directory        directory.Directory

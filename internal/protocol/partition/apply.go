@@ -130,9 +130,13 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 		return 0, view.ErrStopped
 	}
 	startTime := p.loop.GetElapsed()
+	expiryStepCount := p.machine.GetExpiryFloors().CountSteps()
 	applied, err := p.machine.Apply(entry)
 	if err = cmp.Or(err, p.checkSoleVoter()); err != nil {
 		return 0, p.dropMachineOnError(err)
+	}
+	if p.machine.GetExpiryFloors().CountSteps() != expiryStepCount {
+		p.config.ExpiryActivity.RecordStep(p.config.ID, p.loop.GetElapsed())
 	}
 	if p.config.OnEntry != nil {
 		p.config.OnEntry(p.machine, p.config.Store)

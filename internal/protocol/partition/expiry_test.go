@@ -3,12 +3,14 @@ package partition
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/execution"
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/expiry"
@@ -81,7 +83,7 @@ func TestIdleLeaderExpiresRowsExceptDuringAPaymentHold(t *testing.T) {
 }
 
 func TestNoPassRunsUntilTheUpgradeIsFinalized(t *testing.T) {
-	c := newTestClusterAtVersion(t, 1, 1, 3, version.Fourth)
+	c := newTestClusterAtVersion(t, 1, 1, 3, version.Fifth)
 	leader, artifact := c.groups[0].getLeader(), coretest.NewExpiringArtifact(1)
 	codeHash, setting := execution.ComputeCodeHash(artifact), coretest.NewExpirySetting(int64(time.Second), math.MaxInt64)
 	setting.OperationId = coretest.MakeID(c.GetUnixNanos(), 1000)
@@ -90,7 +92,7 @@ func TestNoPassRunsUntilTheUpgradeIsFinalized(t *testing.T) {
 	leader.call(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: setting}})
 	c.RunFor(5 * time.Second)
 	require.Zero(t, leader.machine.GetStatus().Expiries[0].StepCount)
-	c.protocolVersion = version.Fifth
+	c.protocolVersion = version.Sixth
 	c.RunFor(5 * time.Second)
 	require.NotZero(t, leader.machine.GetStatus().Expiries[0].PassCount)
 }
@@ -143,4 +145,32 @@ func TestLostRetentionKeepsTheHoldUntilItIsRepeated(t *testing.T) {
 	c.setRowRetention(0)
 	c.RunFor(time.Minute)
 	require.False(t, c.group.getLeader().IsHoldingPayments())
+}
+
+// The node hosts 64 replicas. Time is simulated.
+func TestOnlyThePartitionsThatExpireRowsDivideTheSteps(t *testing.T) {
+	const rowCount, rowsPerCommand = 16_000, 500
+	for activeCount, expectedRate := range map[group.ID]float64{1: 12_800, 8: 1_600} {
+		c := newExpiringCluster(t)
+		leader := c.group.getLeader()
+		leader.config.CountReplicas = func() int { return 64 }
+		leader.leader.createStepProposers()
+		for commandIndex := range rowCount / rowsPerCommand {
+			var script strings.Builder
+			for index := range rowsPerCommand {
+				fmt.Fprintf(&script, "date:a/%d:%d:1 ", commandIndex, index)
+			}
+			c.call(c.newCommand(script.String(), fmt.Sprint("a/", commandIndex)))
+		}
+		c.RunFor(5 * time.Second)
+		c.setRowRetention(time.Hour)
+		c.RunUntil(5*time.Second, func() bool { return c.getExpiry().ExpiredRowCount > 0 })
+		for id := group.ID(1); id < activeCount; id++ {
+			leader.config.ExpiryActivity.RecordStep(id, leader.loop.GetElapsed())
+		}
+		c.RunFor(time.Second)
+		require.InEpsilon(t, expectedRate, c.getExpiry().ExpiredRowCount, 0.1)
+		c.RunFor(6 * time.Second)
+		require.EqualValues(t, rowCount, c.getExpiry().ExpiredRowCount, "the other passes have ended")
+	}
 }

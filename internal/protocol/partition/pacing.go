@@ -88,14 +88,20 @@ func (l *leader) newStepProposer(hasWork func() bool) backgroundstep.Proposer {
 }
 
 // createStepProposers deletes no row during a payment hold, in which the history may lack what has been paid.
-// Nor does it below version.CheckedExpiry, whose steps can delete rows that are still needed.
+// Nor does it below version.AtomicExpiry, whose steps can leave a dependent without its owner.
 func (l *leader) createStepProposers() {
 	floors, indexes := l.machine.GetExpiryFloors(), l.machine.GetIndexes()
 	l.expirySteps = l.newStepProposer(func() bool {
-		return floors.HasFloors() && l.view.HasRule(version.CheckedExpiry) && len(l.paymentHolds.ListPaymentHolds()) == 0
+		return floors.HasFloors() && l.view.HasRule(version.AtomicExpiry) && len(l.paymentHolds.ListPaymentHolds()) == 0
 	})
 	l.expirySteps.CountSteps = floors.CountSteps
-	l.expirySteps.FindStep = func(unixNanos int64) *corepb.Item { return floors.FindDueStep(unixNanos, l.config.FindDeployedVersion) }
+	l.expirySteps.CountReplicas = func() int { return l.config.ExpiryActivity.CountReplicas(l.loop.GetElapsed()) }
+	l.expirySteps.FindStep = func(unixNanos int64) *corepb.Item {
+		if l.machine.GetHolds().IsExpiryContended(unixNanos) {
+			return nil
+		}
+		return floors.FindDueStep(unixNanos, l.config.FindDeployedVersion)
+	}
 	l.indexSteps = l.newStepProposer(indexes.HasIndexes)
 	l.indexSteps.CountSteps, l.indexSteps.FindStep = indexes.CountSteps, indexes.FindDueStep
 }

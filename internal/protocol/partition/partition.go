@@ -27,6 +27,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/protocol/partition/archiving"
 	"github.com/nivara-health/quorate/internal/protocol/partition/auditread"
+	"github.com/nivara-health/quorate/internal/protocol/partition/backgroundstep"
 	"github.com/nivara-health/quorate/internal/protocol/partition/changefeed"
 	"github.com/nivara-health/quorate/internal/protocol/partition/channel"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
@@ -88,6 +89,8 @@ type Config struct {
 	RoundTrips *roundtrip.Table
 	// CountReplicas counts the replicas on this node, which share its scrub budget. It may be nil.
 	CountReplicas func() int
+	// ExpiryActivity is shared by the partitions of a node. If it is nil, the Partition has its own.
+	ExpiryActivity *backgroundstep.Activity
 	// ProcessorCount is the number of CPUs that the node may use for handlers.
 	ProcessorCount int
 	// Workers, if set, replaces the goroutines that execute handlers in parallel.
@@ -178,6 +181,7 @@ func New(configuration Config) *Partition {
 	if configuration.CountReplicas == nil {
 		configuration.CountReplicas = func() int { return 1 }
 	}
+	configuration.ExpiryActivity = cmp.Or(configuration.ExpiryActivity, &backgroundstep.Activity{})
 	configuration.Ticker = cmp.Or(configuration.Ticker, tick.New(configuration.Loop, configuration.Network))
 	configuration.Network, configuration.Ranking = configuration.Ticker, cmp.Or(configuration.Ranking, &tick.Ranking{})
 	if configuration.GetProtocolVersion == nil {

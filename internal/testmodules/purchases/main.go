@@ -168,8 +168,8 @@ func inspectPurchase(ctx *sdk.Context, request purchase) (result inspection, err
 	row, _ := buyerTotals.Get(ctx, request.BuyerID)
 	result.Violation, result.TimerCount = row.Violation, row.TimerCount
 	_, result.HasPurchase = purchases.Get(ctx, request.BuyerID, request.PurchaseID)
-	if _, result.HasShipment = shipments.Get(ctx, request.SellerID, request.formatSellerKey()); result.HasPurchase && !result.HasShipment {
-		result.Violation = "a purchase without its shipment"
+	if _, result.HasShipment = shipments.Get(ctx, request.SellerID, request.formatSellerKey()); result.HasPurchase != result.HasShipment {
+		result.Violation = "only one of a purchase and its shipment"
 	}
 	return result, nil
 }
@@ -183,6 +183,10 @@ func inspectAppeals(ctx *sdk.Context, request purchase) (result inspection, err 
 	}
 	if row.OpenAppealCount != 0 {
 		result.Violation = "an open appeal is gone"
+	}
+	owner, _ := purchases.Get(ctx, request.BuyerID, request.PurchaseID)
+	if _, hasAppeal := appeals.Get(ctx, request.SellerID, request.formatSellerKey()); hasAppeal != owner.HasAppeal {
+		result.Violation = "only one of an appealed purchase and its appeal"
 	}
 	return result, nil
 }
@@ -217,7 +221,7 @@ func init() {
 			sdk.Command("buy_from_timer", buyFromTimer, buyer, seller),
 			sdk.Command("close_appeal", closeAppeal, seller),
 			sdk.Query("inspect_purchase", inspectPurchase, buyer, seller),
-			sdk.Query("inspect_appeals", inspectAppeals, seller),
+			sdk.Query("inspect_appeals", inspectAppeals, buyer, seller),
 			payments.Callback("record_payment", recordPayment),
 			credits.OnUpdate("record_credit", sdk.Settlement{LookupAfter: 5 * time.Second, ReturnPeriod: 5 * time.Second}, recordCredit),
 			drafts.ExpiryHandler("expire_draft", "issued_unix_seconds", expirePurchase),

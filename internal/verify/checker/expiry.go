@@ -89,7 +89,7 @@ func (e *expiryRun) sendPurchases(ctx, loadContext context.Context) {
 		if handler := []string{"buy", "buy_at_buyer", "close_appeal", ""}[rand.IntN(4)]; handler != "" {
 			_ = e.submitCommand(ctx, CheckExpiry, client.Command{Module: purchasesModule, Name: handler, Request: selected}) // It reports a wrong answer itself.
 		} else {
-			_, _ = e.inspectPurchase(loadContext, "inspect_purchase", selected)
+			_, _ = e.inspectPurchase(loadContext, []string{"inspect_purchase", "inspect_appeals"}[rand.IntN(2)], selected)
 		}
 	}
 	fault.Detail = fmt.Sprintf("%d purchases", len(purchases))
@@ -117,10 +117,16 @@ func (e *expiryRun) inspectPurchase(ctx context.Context, handler string, inspect
 	return inspection.HasPurchase || inspection.HasShipment, nil
 }
 
-// verifyExpiry requires that only the rows of tracked payments remain. It then stops the deletions, so that the partitions become idle.
+// verifyExpiry closes the appeals, and requires that only the rows of tracked payments remain. It then stops the deletions, so that the partitions become idle.
 func (e *expiryRun) verifyExpiry(ctx context.Context) error {
 	if e == nil {
 		return nil
+	}
+	for index := range buyerCount * purchaseIDCount {
+		command := client.Command{Module: purchasesModule, Name: "close_appeal", Request: makePurchase(index)}
+		if err := retryUntilRecovered(ctx, func() error { return e.submitCommand(ctx, CheckExpiry, command) }); err != nil {
+			return err
+		}
 	}
 	for index := range buyerCount * purchaseIDCount {
 		inspected := makePurchase(index)

@@ -140,7 +140,7 @@ func (e *expiryWorkload) getExpiryStatus(partition int) *wire.ExpiryStatus {
 	return statuses[slices.IndexFunc(statuses, func(status *wire.ExpiryStatus) bool { return status.Module == claimsModule })]
 }
 
-// expireClaims returns after two passes on each partition, of which the second finds the dependents that the first has deferred.
+// expireClaims returns after two passes on each partition, of which the second finds the rows that were locked in the first.
 func (e *expiryWorkload) expireClaims(floor time.Time) {
 	for range 2 {
 		for partition := range group.ID(e.cluster.Placement.GetPartitionCount()) {

@@ -221,7 +221,7 @@ func (p *purchaseWorkload) finishTimers() {
 	}
 }
 
-// verifyPurchases requires that no partition has halted, and that every intent has its result. Only a tracked payment then keeps a row.
+// verifyPurchases requires that no partition has halted, and that every intent has its result. Once the appeals are closed, only a tracked payment keeps a row.
 func (p *purchaseWorkload) verifyPurchases() {
 	if len(p.codeHashes) == 0 {
 		return
@@ -231,6 +231,7 @@ func (p *purchaseWorkload) verifyPurchases() {
 	}
 	for index := range buyerCount * purchaseIDCount {
 		p.inspectPurchase("inspect_appeals", index)
+		p.waitForSuccess(p.createPurchaseCommand("close_appeal", makePurchase(index)))
 		if makePurchase(index).IsPaidLater {
 			if p.inspectPurchase("inspect_purchase", index).HasPurchase {
 				p.counts[counterPurchaseAwaited]++
@@ -241,6 +242,7 @@ func (p *purchaseWorkload) verifyPurchases() {
 			inspection := p.inspectPurchase("inspect_purchase", index)
 			return !inspection.HasPurchase && !inspection.HasShipment
 		})
+		p.inspectPurchase("inspect_appeals", index)
 		p.counts[counterPurchaseExpired]++
 	}
 }

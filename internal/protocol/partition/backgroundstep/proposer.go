@@ -16,7 +16,8 @@ const nodeStepInterval = 5 * time.Millisecond
 type Proposer struct {
 	Loop             loop.Loop
 	ReadTrustedClock func() (unixNanos int64, isTrusted bool)
-	CountReplicas    func() int
+	// CountReplicas returns how many replicas divide the node's steps.
+	CountReplicas func() int
 	// MayPropose is false once the term has ended, and while the partition does not serve.
 	MayPropose func() bool
 	// FindStep returns the step that is due at unixNanos, or nil. CountSteps rises with each that is applied.

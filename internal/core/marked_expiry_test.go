@@ -1,7 +1,8 @@
 package core
 
+// These tests fix how the marks and rounds of protocol 5 replay.
+
 import (
-	"errors"
 	"fmt"
 	"strconv"
 	"testing"
@@ -12,9 +13,16 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
+
+func newMarkingCluster(t *testing.T) expiringCluster {
+	c := expiringCluster{newTestClusterAtVersion(t, version.Fifth, 0, 1)}
+	c.deployArtifact(coretest.NewExpiringArtifact(1))
+	c.checksInvariants = true
+	return c
+}
 
 // futureUnixSeconds stays above the floor of raiseFloorAboveWrites.
 const futureUnixSeconds = startUnixSeconds + 3600
@@ -33,7 +41,7 @@ func TestDependentStaysWhileAPaymentFromBeforeItsOwnersDeletionIsUnfinished(t *t
 		{action: "?b/1", entityID: "b/1", partition: 1},
 		{action: "a/2", entityID: "a/2", deciderIDs: []string{"b/1"}},
 	} {
-		c := newExpiringCluster(t)
+		c := newMarkingCluster(t)
 		c.putRow("a/1", "claim", oldUnixSeconds, testCase.action)
 		c.setRetention(rowRetention, 0)
 		c.setRetention(rowRetention/2, 1)
@@ -56,7 +64,7 @@ func TestDependentStaysWhileAPaymentFromBeforeItsOwnersDeletionIsUnfinished(t *t
 }
 
 func newKeptDependentCluster(t *testing.T, dependentID string) expiringCluster {
-	c := newExpiringCluster(t)
+	c := newMarkingCluster(t)
 	c.keepDependent(dependentID)
 	return c
 }
@@ -124,7 +132,7 @@ func TestCheckedDependentOfAnOwnerWithAnotherKeyLastsAsLongAsThatOwner(t *testin
 
 // The write is for the owner a/3, and overtakes the verdict about a/1.
 func TestVerdictSparesACheckedDependentThatWasWrittenDuringItsRound(t *testing.T) {
-	c := newExpiringCluster(t)
+	c := newMarkingCluster(t)
 	c.putRow("a/1", "claim", oldUnixSeconds, "?b/1")
 	c.putRow("a/3", "claim", startUnixSeconds, "?b/1")
 	c.run(formatDependentWrite("b/1"), "b/1")
@@ -201,15 +209,211 @@ func TestWriteAfterTheUpgradeKeepsACheckedDependentOfProtocol4(t *testing.T) {
 	}
 }
 
-func TestWriteBeforeTheUpgradeKeepsACheckedDependentOfProtocol4(t *testing.T) {
-	c := newKeptProtocol4Cluster(t)
-	c.run(formatDependentWrite("b/1"), "b/1")
-	c.protocolVersion = version.Fifth
-	c.runPass(1)
-	knownbug.ExpectFailure(t, "upgrade_deletes_written_dependent", func() error {
-		if !c.hasRow("b/1", "claim") {
-			return errors.New("the dependent b/1 is deleted, although a command has written it for the owner a/3")
+func TestDeferredDeletionSparesANewRowUnderItsKey(t *testing.T) {
+	for _, hasEarlierRow := range []bool{false, true} {
+		c := newMarkingCluster(t)
+		c.putRow("a/1", "claim", oldUnixSeconds, "a/2")
+		if hasEarlierRow {
+			c.run("put:a/2:claim:1", "a/2")
 		}
-		return nil
-	})
+		c.setRetention(rowRetention, 0)
+		c.lockEntity("a/2")
+		c.runPass(0)
+		c.deliverAll()
+		require.Equal(t, "-", c.run("get:a/1:claim put:a/2:claim:1", "a/1"))
+		c.runPass(0)
+		require.True(t, c.hasRow("a/2", "claim"))
+		c.requireNoMarks()
+	}
+}
+
+func TestCommandThatOvertakesAVerdictKeepsItsRow(t *testing.T) {
+	c := newMarkingCluster(t)
+	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
+	c.run("put:b/1:claim:1", "b/1")
+	c.setRetention(rowRetention, 0, 1)
+	c.runPass(0)
+	for c.hasRow("a/1", "claim") {
+		c.deliver(0, 1)
+		c.deliver(1, 0)
+	}
+	require.Zero(t, c.submit(c.newCommand("put:b/1:claim:1", "b/1")).PendingAttempt)
+	c.deliverAll()
+	c.runPass(1)
+	require.True(t, c.hasRow("b/1", "claim"))
+	c.requireNoMarks()
+	c.requireReplayMatches()
+}
+
+// newMarkedDependentCluster has marked b/1 for the owner a/1. The round has not returned.
+func newMarkedDependentCluster(t *testing.T) expiringCluster {
+	c := newMarkingCluster(t)
+	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
+	c.run("put:b/1:claim:1", "b/1")
+	c.setRetention(rowRetention, 0, 1)
+	c.runPass(0)
+	c.deliver(0, 1)
+	return c
+}
+
+func (c expiringCluster) hasDependentAfterNextPasses() bool {
+	for _, id := range []group.ID{0, 1} {
+		c.deliverAll()
+		c.runPass(id)
+	}
+	c.deliverAll()
+	require.False(c.t, c.hasRow("a/1", "claim"))
+	c.requireNoMarks()
+	c.requireReplayMatches()
+	return c.hasRow("b/1", "claim")
+}
+
+func TestDependentThatChangesWithItsOwnerDuringARoundExpires(t *testing.T) {
+	c := newMarkedDependentCluster(t)
+	c.submit(c.newCommand(fmt.Sprintf("date:a/1:claim:%d:b/1#changed put:b/1:claim:2", oldUnixSeconds), "a/1", "b/1"))
+	require.False(t, c.hasDependentAfterNextPasses())
+}
+
+func TestOverlappingRoundsDeleteTheirDependentOnce(t *testing.T) {
+	c := newMarkingCluster(t)
+	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
+	c.run("put:b/1:claim:1", "b/1")
+	c.setRetention(rowRetention, 0)
+	c.runPass(0)
+	c.runPass(0)
+	c.deliverAll()
+	require.Equal(t, []uint64{1, 1}, []uint64{c.getExpiry(0).ExpiredRowCount, c.getExpiry(1).ExpiredRowCount})
+	c.requireNoMarks()
+}
+
+func TestDependentWaitsForAVersionThatCanJudgeIt(t *testing.T) {
+	dropRows := func(manifest *wire.Manifest) {
+		expireOnlyNotes(manifest)
+		manifest.EntityTypes[0].Tables = manifest.EntityTypes[0].Tables[1:]
+		for _, handler := range manifest.Handlers {
+			for _, entity := range handler.Entities {
+				entity.Rows = nil
+			}
+		}
+	}
+	for _, change := range []func(*wire.Manifest){expireOnlyNotes, dropRows} {
+		for _, action := range []string{"?b/1", "b/1"} {
+			c := newMarkingCluster(t)
+			c.putRow("a/1", "claim", oldUnixSeconds, action)
+			c.run("put:b/1:claim:1", "b/1")
+			c.deployArtifact(c.changeExpiringArtifact(change), 0)
+			c.setRetention(rowRetention, 0, 1)
+			c.runPass(0)
+			c.deliverAll()
+			c.applyStep(1)
+			require.False(t, c.hasRow("a/1", "claim"))
+			require.True(t, c.hasRow("b/1", "claim"))
+
+			c.deployArtifact(coretest.NewExpiringArtifact(1))
+			c.runPass(1)
+			require.False(t, c.hasRow("b/1", "claim"))
+			c.requireNoMarks()
+		}
+	}
+}
+
+func TestUpgradeKeepsTheUncheckedDependentsOfProtocol4(t *testing.T) {
+	c := expiringCluster{newTestClusterAtVersion(t, version.Fourth, 0, 1)}
+	c.deployArtifact(coretest.NewExpiringArtifact(1))
+	c.putRow("a/1", "unchecked", oldUnixSeconds, "a/2")
+	c.putRow("a/1", "checked", oldUnixSeconds, "?a/2")
+	c.run("put:a/2:checked:1", "a/2")
+	c.setRetention(rowRetention, 0)
+	c.lockEntity("a/2")
+	c.runPass(0)
+	c.deliverAll()
+	c.run("put:a/2:unchecked:new", "a/2")
+	c.protocolVersion = version.Fifth
+	c.runPass(0)
+	require.True(t, c.hasRow("a/2", "unchecked"))
+	require.False(t, c.hasRow("a/2", "checked"))
+	c.requireNoMarks()
+	c.requireReplayMatches()
+}
+
+func TestDependentStaysWhileItsEntityAwaitsAPayment(t *testing.T) {
+	c := newMarkingCluster(t)
+	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
+	c.run("put:b/1:claim:1 emit:b/1:claim", "b/1")
+	c.setRetention(rowRetention, 0, 1)
+	c.runPass(0)
+	c.deliverAll()
+	c.runPass(1)
+	require.True(t, c.hasRow("b/1", "claim"))
+	c.reportResult(1, c.listIntents(1, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
+	c.runPass(1)
+	require.False(t, c.hasRow("b/1", "claim"))
+}
+
+func TestKeptDependentStaysWhileThePaymentThatEndsItIsUnfinished(t *testing.T) {
+	// The row's own time is far ahead, as if its table had no time field.
+	update := fmt.Sprintf("date:b/1:claim:%d", 2*startUnixSeconds)
+	for script, delay := range map[string]time.Duration{"get:b/1:claim": 0, update: 2 * rowRetention} {
+		c := newMarkingCluster(t)
+		c.putRow("a/1", "claim", oldUnixSeconds, "?b/1")
+		c.run(update+" put:b/1:keep:1", "b/1")
+		c.setRetention(rowRetention, 0, 1)
+		c.runPass(0)
+		c.deliverAll()
+		c.advanceTime(delay)
+		c.run(script+" delete:b/1:keep emit:b/1:appeal", "b/1")
+		c.advanceTime(2 * rowRetention) // Then only the payment, or the write, keeps the row.
+		c.runPass(1)
+		c.deliverAll()
+		require.True(t, c.hasRow("b/1", "claim"), script)
+		c.reportResult(1, c.listIntents(1, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
+		c.runPass(1)
+		c.deliverAll()
+		require.Equal(t, script == update, c.hasRow("b/1", "claim"), script)
+	}
+}
+
+func TestLockedRowsAreDeletedByALaterPass(t *testing.T) {
+	c := newMarkingCluster(t)
+	c.putRow("a/1", "locked", oldUnixSeconds, "")
+	c.putRow("a/2", "claim", oldUnixSeconds, "a/1")
+	c.run("put:a/1:claim:1", "a/1")
+	c.setRetention(rowRetention, 0)
+	c.lockEntity("a/1")
+	c.runPass(0)
+	require.True(t, c.hasRow("a/1", "locked") && c.hasRow("a/1", "claim"))
+	require.False(t, c.hasRow("a/2", "claim"))
+
+	c.deliverAll()
+	c.reopen(0)
+	c.runPass(0)
+	require.False(t, c.hasRow("a/1", "locked") || c.hasRow("a/1", "claim"))
+	require.Empty(t, readPairs(c.partitions[0].store, state.DependentPrefix, state.DependentPrefix+1))
+}
+
+func TestCheckedDependentStaysWhileItsHandlerKeepsIt(t *testing.T) {
+	c := newMarkingCluster(t)
+	c.putRow("a/1", "claim", oldUnixSeconds, "?b/1")
+	c.run("put:b/1:claim:1 put:b/1:keep:1", "b/1")
+	c.setRetention(rowRetention, 0, 1)
+	c.runPass(0)
+	c.deliverAll()
+	c.runPass(1)
+	require.True(t, c.hasRow("b/1", "claim"))
+	c.run("delete:b/1:keep", "b/1")
+	c.runPass(1)
+	require.False(t, c.hasRow("b/1", "claim"))
+}
+
+// A step often shares the entry of a request, whose lock then lasts just beyond the return of the round.
+func TestRoundOutlastsTheLockOfARequestThatFollowsItsStep(t *testing.T) {
+	c := newMarkingCluster(t)
+	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
+	c.run("put:b/1:claim:1", "b/1")
+	c.setRetention(rowRetention, 0)
+	c.runPass(0)
+	c.lockEntity("a/1")
+	c.deliverAll()
+	require.False(t, c.hasRow("a/1", "claim") || c.hasRow("b/1", "claim"))
+	c.requireNoMarks()
 }
