@@ -18,8 +18,6 @@ type PaymentHold struct {
 	// "earlier_cut", "new_archive", "accepted_loss", "earlier_protocol", "unreadable_history" or "lost_payment".
 	Causes []string  `json:"causes,omitempty"`
 	Stage  HoldStage `json:"stage"`
-	// NeedsUpgrade is true if the hold cannot advance until the cluster's upgrade is finalized.
-	NeedsUpgrade bool `json:"needs_upgrade"`
 	// NeedsStatement is true if the comparison cannot use the gateway's listing. See [Client.SupplyStatement].
 	NeedsStatement bool `json:"needs_statement"`
 	// A statement must cover the period from StatementSince to StatementUntil.

@@ -445,6 +445,7 @@ func TestRestoreOfAReleasedBackupHoldsPayments(t *testing.T) {
 	n.restoreToDevCluster()
 	submitClaim("new")
 	submitClaim("resubmitted")
+	n.supplyStatement() // That release has recorded no key scope, so a listing may lack its payments.
 	require.Contains(t, n.run(1, "effects", "release").stderr, "1 lost payments or decisions are open")
 	require.Contains(t, n.run(0, "effects", "lost").stdout, "has no lost-payment handler")
 	require.Contains(t, n.run(1, "effects", "acknowledge", "--all").stderr, "acknowledge it as booked")

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/verify/callload"
 	"github.com/nivara-health/quorate/internal/verify/referenceload"
 	"github.com/nivara-health/quorate/internal/verify/transferload"
@@ -51,44 +50,14 @@ func (l *featureLoad) submitBurst(t *testing.T, connection *client.Client) {
 	require.NoError(t, errors.Join(failures...))
 }
 
-// A change to the result of an entry that lacks its protocol gate makes the replicas of one build diverge here.
-//
-//ci:cpus 4
-func TestMixedBuildsApplyEntriesAlike(t *testing.T) {
-	for _, source := range []release{secondRelease, thirdRelease} {
-		t.Run(source.commit, func(t *testing.T) { verifyMixedBuilds(t, source) })
-	}
-}
-
-//ci:cpus 4
-func TestMixedBuildsApplyEntriesOfProtocol4Alike(t *testing.T) { verifyMixedBuilds(t, fourthRelease) }
-
-//ci:cpus 4
-func TestMixedBuildsApplyEntriesOfProtocol5Alike(t *testing.T) { verifyMixedBuilds(t, fifthRelease) }
-
-var tenantTokenArguments = []string{"token", "create", "clinic", "--role", "submit", "--tenant", "r01/P"}
-
-// requireNoCallersBeforeUpgrade holds whichever build takes the request or leads the control group.
-func requireNoCallersBeforeUpgrade(t *testing.T, cluster *devCluster, source release) {
-	if version.Callers.AppliesAt(source.protocolVersion) {
-		return
-	}
-	require.Regexp(t, `needs protocol version 4|unknown object member name "tenant"`, cluster.runClientCommand(t, 1, tenantTokenArguments...).stderr)
-	require.Regexp(t, `need protocol version 4|unknown import "get_caller"`, cluster.runClientCommand(t, 1, "module", "deploy", clinicsDirectory).stderr)
-}
-
-func verifyMixedBuilds(t *testing.T, source release) {
-	const burstsPerPhase = 60
-	released, installedPath, directory := buildRelease(t, source), filepath.Join(t.TempDir(), "quorate"), t.TempDir()
-	installBinary(t, released, installedPath)
-	cluster, connection := startDevBinary(t, installedPath, directory,
-		"--base-port", strconv.Itoa(reserveBasePort(t)), "--partitions", "4", "--dedup-retention", "1m")
+// startFeatureLoad deploys the modules of the release whose binary is at releasedPath.
+func startFeatureLoad(t *testing.T, cluster *devCluster, connection *client.Client, releasedPath string) *featureLoad {
 	moduleDirectories := []string{transferload.StatementsDirectory, transferload.TransfersDirectory, referenceload.ModuleDirectory}
 	for _, name := range callload.ModuleNames {
 		moduleDirectories = append(moduleDirectories, filepath.Join(callload.Directory, name))
 	}
 	for _, moduleDirectory := range moduleDirectories {
-		cluster.runClientCommand(t, 0, "module", "deploy", filepath.Join(filepath.Dir(released), moduleDirectory))
+		cluster.runClientCommand(t, 0, "module", "deploy", filepath.Join(filepath.Dir(releasedPath), moduleDirectory))
 	}
 	var ids []string
 	for index := range 16 {
@@ -98,6 +67,19 @@ func verifyMixedBuilds(t *testing.T, source release) {
 	for _, command := range load.transfers.ListSetupCommands() {
 		submitAccepted(t, connection, command.Module, command.Handler, command.JSON)
 	}
+	return load
+}
+
+// A change to the result of an entry that lacks its protocol gate makes the replicas of one build diverge here.
+//
+//ci:cpus 4
+func TestMixedBuildsApplyEntriesOfProtocol5Alike(t *testing.T) {
+	const burstsPerPhase = 60
+	released, installedPath, directory := buildRelease(t, fifthRelease), filepath.Join(t.TempDir(), "quorate"), t.TempDir()
+	installBinary(t, released, installedPath)
+	cluster, connection := startDevBinary(t, installedPath, directory,
+		"--base-port", strconv.Itoa(reserveBasePort(t)), "--partitions", "4", "--dedup-retention", "1m")
+	load := startFeatureLoad(t, cluster, connection, released)
 	runPhase := func(arguments ...string) {
 		cluster.runClientCommand(t, 0, arguments...)
 		for range burstsPerPhase {
@@ -106,13 +88,9 @@ func verifyMixedBuilds(t *testing.T, source release) {
 		requireNoRebuild(t, directory)
 	}
 
-	if source.protocolVersion < thirdRelease.protocolVersion {
-		upgradeToThirdRelease(t, cluster, installedPath)
-	}
 	installBinary(t, executable, installedPath)
 	runPhase("cluster", "restart", "--node", "n1")
 	runPhase("feed", "enable")
-	requireNoCallersBeforeUpgrade(t, cluster, source)
 	runPhase("cluster", "restart", "--node", "n2")
 	runPhase("module", "deploy", filepath.Join("..", transferload.TransfersDirectory))
 	runPhase("cluster", "restart", "--node", "n3")
@@ -121,9 +99,7 @@ func verifyMixedBuilds(t *testing.T, source release) {
 	runPhase("cluster", "restart", "--node", "n4")
 	runPhase("feed", "disable")
 	runPhase("cluster", "restart")
-	requireNoCallersBeforeUpgrade(t, cluster, source)
 	runPhase("cluster", "finalize-upgrade")
-	cluster.runClientCommand(t, 0, tenantTokenArguments...)
 	fixtureCluster{t, directory}.waitForArchive(connection)
 	requireNoRebuild(t, directory)
 }

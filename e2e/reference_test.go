@@ -7,7 +7,6 @@ package e2e
 import (
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -15,9 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/command/modulebuild"
-	"github.com/nivara-health/quorate/internal/contract/execution"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // formatFees sets TEST to testFeeCents, and each code "C" + index below otherCount to index cents.
@@ -61,35 +57,15 @@ func TestSetFeesPricesLaterClaimsOnEveryPartition(t *testing.T) {
 	require.Contains(t, report, `"reference_version":3`)
 }
 
-func TestSetFeesOnReleasedDataNeedsTheUpgrade(t *testing.T) {
+func TestSetFeesOnDataOfTheFirstRelease(t *testing.T) {
 	t.Parallel()
 	f, _ := unpackFormatFixture(t, releasedFixturePath)
 	addresses := listLoopbackAddresses(reserveBasePort(t), 4)
 	connection := f.connect(addresses[:3], f.startNodes(executable, addresses[:3], "http://"+addresses[3])[0])
 	f.waitForLedgers(connection, releasedLedgers)
-	artifact, err := modulebuild.BuildClaims(t.Context())
-	require.NoError(t, err)
-	_, err = connection.Deploy(t.Context(), execution.CompressArtifact(artifact))
-	require.ErrorContains(t, err, "need protocol version 4")
-	// The fourth release's module is the last that has set_fees and runs below protocol 4.
-	artifact, err = modulebuild.Build(t.Context(), filepath.Join(extractRelease(t, fourthRelease), modulebuild.ClaimsDirectory))
-	require.NoError(t, err)
-	_, err = connection.Deploy(t.Context(), execution.CompressArtifact(artifact))
-	require.NoError(t, err)
-	setFees := client.Command{Module: "claims", Name: "set_fees", Request: formatFees(7, 0)}
-	result, err := connection.Submit(t.Context(), setFees)
-	require.NoError(t, err)
-	require.ErrorContains(t, result.Decode(&struct{}{}), "finalize-upgrade")
-	requireAllowedCents(t, connection, "sample", 50)
-
-	waitUntil(t, func() error { return connection.RaiseProtocolVersion(t.Context(), version.Supported.Newest) })
 	f.verifyTodaysClaimsModule(connection, firstRelease)
-	waitUntil(t, func() error {
-		if result, err = connection.Submit(t.Context(), setFees); err != nil {
-			return err
-		}
-		return result.Decode(&struct{}{})
-	})
+	requireAllowedCents(t, connection, "sample", 50)
+	submitAccepted(t, connection, "claims", "set_fees", formatFees(7, 0))
 	requireAllowedCents(t, connection, "set", 7)
 }
 

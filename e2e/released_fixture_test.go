@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,7 +22,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 	"github.com/nivara-health/quorate/internal/verify/workload/model"
 )
@@ -97,10 +97,6 @@ func (f fixtureCluster) startNodes(binaryPath string, addresses []string, gatewa
 			arguments = append(arguments, faultFlag)
 		}
 		if binaryPath == executable {
-			// The node's first start on the unedited config, whose ports may be in use, would record this.
-			node, err := config.LoadNode(path)
-			require.NoError(f, err)
-			require.NoError(f, provision.RecordFirstScopes(path, node, false))
 			gateway["scope_urls"] = []any{gateway["url"], gateway["lookup_url"], ""} // The stub moves with its keys.
 		}
 		gateway["url"], gateway["lookup_url"] = gatewayURL+gatewaystub.PayoutsPath, gatewayURL+gatewaystub.PayoutsPath
@@ -108,6 +104,12 @@ func (f fixtureCluster) startNodes(binaryPath string, addresses []string, gatewa
 		processes = append(processes, f.startBinary(binaryPath, arguments...))
 	}
 	return processes
+}
+
+func (f fixtureCluster) readStoreFormat() string {
+	content, err := os.ReadFile(f.getPath("n1/store/FORMAT"))
+	require.NoError(f, err)
+	return string(content)
 }
 
 func (f fixtureCluster) waitForLedgers(connection *client.Client, expected [2]model.Ledger) {
@@ -174,11 +176,8 @@ func (f fixtureCluster) verifyTokens(addresses []string) {
 func (f fixtureCluster) verifyTodaysClaimsModule(connection *client.Client, source release) {
 	artifact, err := modulebuild.BuildClaims(f.Context())
 	require.NoError(f, err)
-	// A node refuses the module until it has learned of the upgrade.
-	waitUntil(f.T, func() error {
-		_, err := connection.Deploy(f.Context(), execution.CompressArtifact(artifact))
-		return err
-	})
+	_, err = connection.Deploy(f.Context(), execution.CompressArtifact(artifact))
+	require.NoError(f, err)
 	for _, claimID := range []string{"Ab1", "r1"} {
 		command := client.Command{Module: "claims", Name: "submit_claim", Request: formatFixtureClaim(claimID, "r01/P", "TEST", 1)}
 		result, err := connection.Submit(f.Context(), command)
@@ -207,6 +206,15 @@ func verifyClusterOpensAndContinues(t *testing.T, source release) {
 	connection := f.connect(nodeAddresses, f.startNodes(executable, nodeAddresses, "http://"+gatewayAddress)[0])
 	reviewed := f.verifyReleasedState(connection, receipts)
 	f.verifyTokens(nodeAddresses)
+	process, err := connection.GetProcess(t.Context(), "")
+	require.NoError(t, err)
+	require.EqualValues(t, version.OldestServed, process.ProtocolVersion)
+	waitUntil(t, func() error {
+		if format := f.readStoreFormat(); !strings.Contains(format, "3") {
+			return fmt.Errorf("the control group has not recorded protocol 5: FORMAT is %q", format)
+		}
+		return nil
+	})
 
 	waitUntil(t, func() error { return connection.RaiseProtocolVersion(t.Context(), version.Supported.Newest) })
 	f.verifyTodaysClaimsModule(connection, source)
@@ -225,13 +233,21 @@ func verifyClusterOpensAndContinues(t *testing.T, source release) {
 		return connection.OperateEffects(t.Context(), decline)
 	})
 	// The 9,200 cents of n1 are recovered from the 50,000 of the reversed claim.
-	f.waitForLedgers(connection, [2]model.Ledger{
+	ledgers := [2]model.Ledger{
 		{ClaimCount: 3, PayableCents: 2350, PayoutIssuedCents: 2350, PayoutSettledCents: 2350},
 		{
 			ClaimCount: 4, PayableCents: 11100, PayoutIssuedCents: 52300, PayoutSettledCents: 51400,
 			PayoutFailedCents: 900, OverpaymentCents: 41200,
 		},
-	})
+	}
+	f.waitForLedgers(connection, ledgers)
+	// A later claim needs no review. The first release has recorded no key scope, so there a look-up proves nothing.
+	if source == firstRelease {
+		f.endReconciliation(connection)
+	}
+	submitAccepted(t, connection, "claims", "submit_claim", formatFixtureClaim("N3", "r00/P", "TEST", 10))
+	ledgers[0] = model.Ledger{ClaimCount: 4, PayableCents: 2360, PayoutIssuedCents: 2360, PayoutSettledCents: 2360}
+	f.waitForLedgers(connection, ledgers)
 	var paidClaimIDs []string
 	require.NoError(t, gatewaystub.ReadCallLog(filepath.Join(f.getPath("gateway"), gatewaystub.CallLogName), func(call *gatewaystub.Call) error {
 		if call.Outcome != "applied" {
@@ -242,7 +258,7 @@ func verifyClusterOpensAndContinues(t *testing.T, source release) {
 		paidClaimIDs = append(paidClaimIDs, claim.ClaimID)
 		return err
 	}))
-	require.ElementsMatch(t, []string{"aB1", source.largeClaimID, "R1", "LOST_REPLY", "UNSENT", "N2"}, paidClaimIDs)
+	require.ElementsMatch(t, []string{"aB1", source.largeClaimID, "R1", "LOST_REPLY", "UNSENT", "N2", "N3"}, paidClaimIDs)
 	f.verifyReceipts(connection, receipts)
 	f.waitForArchive(connection)
 }
@@ -273,6 +289,19 @@ func (f fixtureCluster) supplyStatement(connection *client.Client) {
 		}
 		return nil
 	}))
+	f.supplyPayments(connection, payments)
+}
+
+func (f fixtureCluster) endReconciliation(connection *client.Client) {
+	status, err := connection.GetStatus(f.Context())
+	require.NoError(f, err)
+	for partition := range status.Partitions {
+		operation := client.EffectOperation{Partition: partition, Gateway: "bank", Action: client.EffectEndReconciliation}
+		waitUntil(f.T, func() error { return connection.OperateEffects(f.Context(), operation) })
+	}
+}
+
+func (f fixtureCluster) supplyPayments(connection *client.Client, payments []map[string]any) {
 	waitUntil(f.T, func() error {
 		statement, err := json.Marshal(map[string]any{"since": time.Unix(0, 0), "until": time.Now(), "payment_count": len(payments), "payments": payments})
 		require.NoError(f, err)

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,16 +32,14 @@ func replaceInConfigs(t *testing.T, cluster *devCluster, old, replacement string
 }
 
 // upgradeAfterLostReply runs the released binary until the bank has paid the claim "lost" without a reply. It
-// then restarts each node with password, first with the third release and then with today's binary, and submits the claim "next".
-func upgradeAfterLostReply(t *testing.T, released, password string) (*bankFixture, *devCluster) {
+// then stops the cluster, starts it with password and this build, and ends the hold of that cold start.
+func upgradeAfterLostReply(t *testing.T, released, password string) *bankFixture {
 	bank := &scopedBank{
 		bodies: map[[2]string]json.RawMessage{}, sendCounts: map[string]int{}, paymentCounts: map[string]int{}, isMute: true,
 	}
 	server := httptest.NewServer(bank)
 	t.Cleanup(server.Close)
-	installedPath := filepath.Join(t.TempDir(), "quorate")
-	installBinary(t, released, installedPath)
-	cluster, connection := startDevBinary(t, installedPath, t.TempDir(),
+	cluster, connection := startDevBinary(t, released, t.TempDir(),
 		"--nodes", "3", "--replicas", "3", "--partitions", "1", "--base-port", strconv.Itoa(reserveBasePort(t)))
 	bankURL := strings.Replace(server.URL, "://", "://user:old-password@", 1)
 	replaceInConfigs(t, cluster, cluster.Gateway.URL+gatewaystub.PayoutsPath, bankURL)
@@ -50,37 +49,32 @@ func upgradeAfterLostReply(t *testing.T, released, password string) (*bankFixtur
 	f.submitPayout("lost", fixedAnswer{})
 	f.waitForSends("lost", 1)
 
-	if password != "old-password" {
-		replaceInConfigs(t, cluster, "old-password", password)
-	}
-	upgradeToThirdRelease(t, cluster, installedPath)
-	installBinary(t, executable, installedPath)
-	// The second restart shows that the evidence outlives the first.
-	cluster.runClientCommand(t, 0, "cluster", "restart")
-	cluster.runClientCommand(t, 0, "cluster", "restart")
-	f.useBank(func(b *scopedBank) { b.isMute = false })
+	cluster.stopWithSignal(syscall.SIGTERM)
+	replaceInConfigs(t, cluster, "old-password", password)
+	payments := []map[string]any{}
+	f.useBank(func(b *scopedBank) {
+		b.isMute = false
+		for scopedKey, body := range b.bodies {
+			payments = append(payments, map[string]any{"idempotency_key": scopedKey[1], "body": body})
+		}
+	})
+	require.Len(t, payments, 1)
+	_, f.cluster.Client = startDevBinary(t, executable, cluster.directory)
+	fixtureCluster{T: t}.supplyPayments(f.cluster.Client, payments)
+	waitUntil(t, func() error { return f.cluster.Client.ReleaseHold(t.Context(), "bank", client.HoldRelease{}) })
+	fixtureCluster{T: t}.endReconciliation(f.cluster.Client)
 	f.submitPayout("next", fixedAnswer{})
-	return f, cluster
+	return f
 }
 
 func TestUpgradeAfterALostReplyPaysOnce(t *testing.T) {
 	released := buildReleasedCommit(t)
-	t.Run("same credential", func(t *testing.T) {
-		f, _ := upgradeAfterLostReply(t, released, "old-password")
-		outbox := f.waitForOutbox(hasNoPendingIntent)
-		require.Equal(t, []uint64{0, 2}, []uint64{outbox.NeedsReviewCount, outbox.AppliedCount})
-		f.useBank(func(b *scopedBank) { require.Equal(t, map[string]int{"lost": 1, "next": 1}, b.paymentCounts) })
-	})
-	t.Run("new credential", func(t *testing.T) {
-		f, cluster := upgradeAfterLostReply(t, released, "new-password")
-		f.waitForOutbox(func(outbox client.Outbox) bool {
-			return outbox.PendingCount == 2 && strings.Contains(outbox.LastError, "finalize-upgrade")
+	for password, expectedReviewCount := range map[string]uint64{"old-password": 0, "new-password": 1} {
+		t.Run(password, func(t *testing.T) {
+			f := upgradeAfterLostReply(t, released, password)
+			outbox := f.waitForOutbox(hasNoPendingIntent)
+			require.Equal(t, []uint64{expectedReviewCount, 2 - expectedReviewCount}, []uint64{outbox.NeedsReviewCount, outbox.AppliedCount})
+			f.useBank(func(b *scopedBank) { require.Equal(t, map[string]int{"lost": 1, "next": 1}, b.paymentCounts) })
 		})
-		sendCount, _ := f.getCounts("next")
-		require.Zero(t, sendCount)
-		cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade")
-		outbox := f.waitForOutbox(hasNoPendingIntent)
-		require.Equal(t, []uint64{1, 1}, []uint64{outbox.NeedsReviewCount, outbox.AppliedCount})
-		f.useBank(func(b *scopedBank) { require.Equal(t, map[string]int{"lost": 1, "next": 1}, b.paymentCounts) })
-	})
+	}
 }

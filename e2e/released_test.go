@@ -53,44 +53,16 @@ func installBinary(t *testing.T, sourcePath, installedPath string) {
 	require.NoError(t, os.Rename(installedPath+".new", installedPath))
 }
 
-// upgradeToThirdRelease restarts the nodes of an earlier release with the oldest build that can run beside
-// this one, and returns the path of that binary. The cluster keeps its protocol version.
-func upgradeToThirdRelease(t *testing.T, cluster *devCluster, installedPath string) string {
-	binaryPath := buildRelease(t, thirdRelease)
-	installBinary(t, binaryPath, installedPath)
-	cluster.runClientCommand(t, 0, "cluster", "restart")
-	return binaryPath
-}
-
-//ci:cpus 4
-func TestUpgradeFromReleasedBuildUnderLoad(t *testing.T) {
-	for _, source := range []release{firstRelease, secondRelease, thirdRelease} {
-		t.Run(source.commit, func(t *testing.T) { verifyUpgradeUnderLoad(t, source) })
-	}
-}
-
-//ci:cpus 4
-func TestUpgradeFromReleasedProtocol4UnderLoad(t *testing.T) {
-	verifyUpgradeUnderLoad(t, fourthRelease)
-}
-
+// The released binary writes the configs, builds the claims module and runs the gateway stub.
+//
 //ci:cpus 4
 func TestUpgradeFromReleasedProtocol5UnderLoad(t *testing.T) {
-	verifyUpgradeUnderLoad(t, fifthRelease)
-}
-
-// The released binary writes the configs, builds the claims module and runs the gateway stub.
-// The clusters of the first two releases reach the third without finalize-upgrade, so builds are mixed under each protocol.
-func verifyUpgradeUnderLoad(t *testing.T, source release) {
 	const operationsPerPhase = 1000
-	released, installedPath, directory := buildRelease(t, source), filepath.Join(t.TempDir(), "quorate"), t.TempDir()
+	released, installedPath, directory := buildRelease(t, fifthRelease), filepath.Join(t.TempDir(), "quorate"), t.TempDir()
 	installBinary(t, released, installedPath)
 	cluster, connection := startDevBinary(t, installedPath, directory, "--base-port", strconv.Itoa(reserveBasePort(t)))
 
 	run := setUpWorkload(t, connection, workloadSize{providerCount: 100, memberCount: 1000, readShare: 0.1})
-	if source.protocolVersion < thirdRelease.protocolVersion {
-		released = upgradeToThirdRelease(t, cluster, installedPath)
-	}
 	var isFinished atomic.Bool
 	var completionCount, failureCount atomic.Int64
 	loadContext, cancelLoad := context.WithTimeout(t.Context(), 5*waitTimeout)
@@ -127,22 +99,20 @@ func verifyUpgradeUnderLoad(t *testing.T, source release) {
 		}
 	}
 
-	active, old, newest := source.protocolVersion, max(source.protocolVersion, thirdRelease.protocolVersion), version.Supported.Newest
+	old, newest := fifthRelease.protocolVersion, version.Supported.Newest
 	runPhase(old, old, old, old, old)
 	restartNodes(executable, "n1", "n2")
 	runPhase(newest, newest, old, old, old)
 	restartNodes(executable, "n3", "n4")
 	runPhase(newest, newest, newest, newest, old)
-	if active == old {
-		require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, fmt.Sprintf("stays at protocol version %d", old))
-	}
+	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, fmt.Sprintf("stays at protocol version %d", old))
 	restartNodes(executable, "n5")
 	runPhase(newest, newest, newest, newest, newest)
 	restartNodes(released, "n1")
 	runPhase(old, newest, newest, newest, newest)
 	installBinary(t, executable, installedPath)
 	cluster.runClientCommand(t, 0, "cluster", "restart")
-	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, fmt.Sprintf("from %d to %d", active, newest))
+	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, fmt.Sprintf("from %d to %d", old, newest))
 	runPhase(newest, newest, newest, newest, newest)
 	cluster.runClientCommand(t, 0, "module", "deploy", "../examples/claims")
 	runPhase(newest, newest, newest, newest, newest)
@@ -159,19 +129,12 @@ func verifyUpgradeUnderLoad(t *testing.T, source release) {
 	fixtureCluster{t, directory}.waitForArchive(connection)
 	requireNoRebuild(t, directory)
 
-	// The released binary would take the dedup records in segment files for absent.
 	cluster.stopWithSignal(syscall.SIGTERM)
 	refusalContext, cancelRefusal := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancelRefusal()
 	output, err := exec.CommandContext(refusalContext, released, "node", "--config", filepath.Join(directory, "n1.json")).CombinedOutput()
 	require.Error(t, err)
-	expectedRefusal := "the data directory has format version 3, but this binary supports only version 1"
-	if source == fourthRelease {
-		expectedRefusal = "the data directory has format version 3, but this binary supports only versions up to 2"
-	} else if source == fifthRelease {
-		expectedRefusal = "but this build implements 1-5"
-	}
-	require.Contains(t, string(output), expectedRefusal)
+	require.Contains(t, string(output), "but this build implements 1-5")
 }
 
 // requireNoRebuild reads the logs of a dev cluster. Equal roots do not suffice: a replica whose output digest

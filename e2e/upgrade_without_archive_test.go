@@ -3,9 +3,11 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,17 +16,9 @@ import (
 	"github.com/nivara-health/quorate/client"
 )
 
-// startFirstRelease returns a cluster of the first release, and a function that upgrades it.
-func startFirstRelease(t *testing.T, directory string) (connection *client.Client, upgradeCluster func()) {
-	installedPath := filepath.Join(t.TempDir(), "quorate")
-	installBinary(t, buildReleasedCommit(t), installedPath)
-	cluster, connection := startDevBinary(t, installedPath, directory,
+func startFirstRelease(t *testing.T, directory string) (*devCluster, *client.Client) {
+	return startDevBinary(t, buildReleasedCommit(t), directory,
 		"--nodes", "3", "--replicas", "3", "--partitions", "1", "--base-port", strconv.Itoa(reserveBasePort(t)))
-	return connection, func() {
-		upgradeToThirdRelease(t, cluster, installedPath)
-		installBinary(t, executable, installedPath)
-		cluster.runClientCommand(t, 0, "cluster", "restart")
-	}
 }
 
 func countSegments(directory string) int {
@@ -38,9 +32,10 @@ func TestUpgradeBeforeTheFirstSegmentCreatesTheArchive(t *testing.T) {
 	ledgerPath := filepath.Join(directory, "archive", "ledger")
 	require.NoError(t, os.Mkdir(filepath.Dir(ledgerPath), 0o700))
 	require.NoError(t, os.WriteFile(ledgerPath, nil, 0o600))
-	connection, upgradeCluster := startFirstRelease(t, directory)
-	upgradeCluster()
+	cluster, _ := startFirstRelease(t, directory)
+	cluster.stopWithSignal(syscall.SIGTERM)
 	require.NoError(t, os.Remove(ledgerPath))
+	_, connection := startDevBinary(t, executable, directory)
 	submitAccepted(t, connection, "claims", "enroll_member", formatEnrollment("r00/M"))
 
 	require.Eventually(t, func() bool { return countSegments(directory) > 0 }, time.Minute, 100*time.Millisecond)
@@ -49,35 +44,28 @@ func TestUpgradeBeforeTheFirstSegmentCreatesTheArchive(t *testing.T) {
 
 func TestUpgradeWithoutTheMountCreatesNoSecondArchive(t *testing.T) {
 	directory := t.TempDir()
-	connection, upgradeCluster := startFirstRelease(t, directory)
+	cluster, connection := startFirstRelease(t, directory)
 	// A second segment shows that the log has recorded the first.
 	for memberCount := 0; countSegments(directory) < 2; memberCount++ {
 		require.Less(t, memberCount, 600)
 		submitAccepted(t, connection, "claims", "enroll_member", formatEnrollment("r00/M"+strconv.Itoa(memberCount)))
 		time.Sleep(100 * time.Millisecond)
 	}
-	// The released binary would write to an empty mount point, but not to a file.
+	cluster.stopWithSignal(syscall.SIGTERM)
 	archivePath := filepath.Join(directory, "archive")
-	require.NoError(t, replaceWithFile(archivePath))
-	upgradeCluster()
-	require.NoError(t, os.Remove(archivePath))
+	require.NoError(t, os.Rename(archivePath, archivePath+".unmounted"))
 	require.NoError(t, os.Mkdir(archivePath, 0o700))
-	submitAccepted(t, connection, "claims", "enroll_member", formatEnrollment("r00/M"))
+	startInBackground(t, newCommand(t, "dev", "--data-dir", directory))
+	waitUntil(t, func() error {
+		status, err := connection.GetStatus(t.Context())
+		if err != nil || status.Partitions[0].Leader == "" {
+			return errors.Join(err, errors.New("the partition has no leader"))
+		}
+		return nil
+	})
 
 	require.Never(t, func() bool {
 		entries, _ := os.ReadDir(archivePath)
 		return len(entries) > 0
 	}, 4*time.Second, 100*time.Millisecond)
-}
-
-// replaceWithFile moves the directory at path away. It repeats that if a writer has created it again.
-func replaceWithFile(path string) error {
-	for attempt := 0; ; attempt++ {
-		if err := os.Rename(path, path+"."+strconv.Itoa(attempt)); err != nil {
-			return err
-		}
-		if os.WriteFile(path, nil, 0o600) == nil {
-			return nil
-		}
-	}
 }

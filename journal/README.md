@@ -227,6 +227,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 ## Structure of the code and the manual
 
 - [core-components](core-components.md): Components of the state machine
+- [serving-only-recent-protocols](serving-only-recent-protocols.md): Applying every protocol, and serving only the recent ones
 - [component-packages](component-packages.md): Components as packages, and named protocol rules
 - [replica-structure](replica-structure.md): Components of a replica (partly reverted)
 - [method-limit](method-limit.md): Keeping types below 70 methods (reverted)

@@ -175,7 +175,7 @@ Neither loses data. The five seeds of `80a6a63` no longer reach that state, sinc
 ## Faults under protocol 1
 
 Seeds of 13 modulo 14 now never upgrade. With nothing omitted they failed in three ways, each a
-[documented difference](../docs/operating/upgrades.md#what-protocol-2-changes):
+documented difference:
 
 | Failure | Omitted under protocol 1 |
 |---|---|

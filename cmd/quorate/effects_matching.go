@@ -73,7 +73,7 @@ func (s *holdSummary) addOutbox(outbox client.Outbox) {
 		s.hold.Stage = outbox.Hold.Stage
 	}
 	s.hold.Causes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.hold.Causes, outbox.Hold.Causes))))
-	s.hold.NeedsStatement, s.hold.NeedsUpgrade = s.hold.NeedsStatement || outbox.Hold.NeedsStatement, s.hold.NeedsUpgrade || outbox.Hold.NeedsUpgrade
+	s.hold.NeedsStatement = s.hold.NeedsStatement || outbox.Hold.NeedsStatement
 }
 
 func (s *holdSummary) describe() string {
@@ -84,8 +84,6 @@ func (s *holdSummary) describe() string {
 	}
 	reason := "the gateway's listing has not been matched yet; that waits for request_timeout, and the nodes log any further delay"
 	switch {
-	case s.hold.NeedsUpgrade:
-		reason = "run 'quorate cluster finalize-upgrade', and then 'quorate effects release'"
 	case s.hold.NeedsStatement:
 		reason = fmt.Sprintf("'quorate effects match' needs the gateway's statement from %s to %s",
 			s.hold.StatementSince.Format(time.RFC3339Nano), s.hold.StatementUntil.Format(time.RFC3339Nano))
@@ -115,7 +113,7 @@ func (s *holdSummary) describeOtherHolds() string {
 }
 
 func (s *holdSummary) needsOperator() bool {
-	return s.hold.NeedsUpgrade || s.hold.NeedsStatement || s.hold.Stage == client.HoldAwaitingRelease
+	return s.hold.NeedsStatement || s.hold.Stage == client.HoldAwaitingRelease
 }
 
 func describeCauses(hold *client.PaymentHold) string {

@@ -104,7 +104,7 @@ func (f *clientFlags) applyExpirySetting(ctx context.Context, module string, set
 
 // printPassDelay explains why no row is deleted during an upgrade.
 func printPassDelay(ctx context.Context, cluster *client.Client) {
-	if process, err := cluster.GetProcess(ctx, ""); err == nil && !version.CheckedExpiry.AppliesAt(process.ProtocolVersion) {
+	if process, err := cluster.GetProcess(ctx, ""); err == nil && !version.AtomicExpiry.AppliesAt(process.ProtocolVersion) {
 		fmt.Println("Passes wait for 'quorate cluster finalize-upgrade'.")
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/nivara-health/quorate/internal/command/modulebuild"
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/catalog"
 )
 
 type moduleCommand struct {
@@ -78,38 +77,11 @@ func (c *moduleDeployCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", c.Path, err)
 		}
-		if err := checkProtocolFeatures(ctx, clusterClient, artifact); err != nil {
-			return err
-		}
 		return activateVersion(ctx, clusterClient, client.Hash(execution.ComputeCodeHash(artifact)), func() error {
 			_, err := clusterClient.Deploy(ctx, compressedArtifact)
 			return err
 		})
 	})
-}
-
-// checkProtocolFeatures precedes a deployment, which may reach only nodes of an earlier release that ignores a feature of artifact.
-// A node of this release makes the check itself, so an error in asking is left to the deployment.
-func checkProtocolFeatures(ctx context.Context, cluster *client.Client, artifact *wire.Artifact) error {
-	process, err := cluster.GetProcess(ctx, "")
-	if err != nil || catalog.CheckArtifactFeatures(artifact, process.ProtocolVersion) == nil {
-		return nil //nolint:nilerr // See above.
-	}
-	// That node may not have heard of an upgrade yet.
-	protocolVersion := process.ProtocolVersion
-	status, err := cluster.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	for _, node := range status.Nodes {
-		if node.ID == status.Control.Leader {
-			if process, err = cluster.GetProcess(ctx, node.URL); err != nil {
-				return err
-			}
-			protocolVersion = max(protocolVersion, process.ProtocolVersion)
-		}
-	}
-	return catalog.CheckArtifactFeatures(artifact, protocolVersion)
 }
 
 func (c *moduleDeployCommand) loadArtifact(ctx context.Context) (compressed []byte, err error) {

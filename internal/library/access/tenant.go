@@ -88,12 +88,6 @@ func HasRoleForTenant(credential *wire.Credential, role Role) bool {
 	})
 }
 
-// NeedsCallers reports whether a validated credential is one that the releases before version.Callers refuse.
-func NeedsCallers(credential *wire.Credential) bool {
-	return len(credential.Roles) > len(Roles) ||
-		slices.ContainsFunc(credential.Roles, func(role string) bool { return !slices.Contains(Roles, Role(role)) })
-}
-
 // MakeCaller returns the identity that the requests of a validated credential have.
 func MakeCaller(credential *wire.Credential) wire.Caller {
 	return wire.NewCaller(credential.Name, GetTenant(credential), ListRoles(credential))

@@ -55,9 +55,6 @@ type Gateway struct {
 	KeyScope string `json:"key_scope,omitempty"`
 	// ScopeURLs, if set, replace URL, LookupURL and BulkURL in the key scope. A restore that moves the stub sets them.
 	ScopeURLs [3]string `json:"scope_urls,omitzero"`
-	// FirstProtocolScope is the only key scope in which the cluster sends under protocol 1, or wire.ScopeUnused
-	// if it is unknown. The node sets it at its start, whatever the config says, and a backup carries it.
-	FirstProtocolScope uint64 `json:"first_protocol_scope,omitempty"`
 	// SealedTargets is set by SealTargets, and is only logged.
 	SealedTargets string `json:"-"`
 	// LostScopes is set by a restore.

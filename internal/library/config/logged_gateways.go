@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"net/url"
 	"strings"
-
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // OmittedUserInfo replaces the user information of a logged URL. That includes the name, which can be an API key.
@@ -18,23 +16,20 @@ type loggedGateway struct {
 }
 
 // EncodeGateways returns the JSON form in which a partition logs gateways for a restore.
-func EncodeGateways(gateways []Gateway, protocolVersion uint32) []byte {
+func EncodeGateways(gateways []Gateway) []byte {
 	var logged []loggedGateway
 	if gateways != nil {
 		logged = make([]loggedGateway, len(gateways))
 	}
 	for index, gateway := range gateways {
-		gateway.FirstProtocolScope, gateway.LostScopes = 0, nil // They describe history, not the gateway.
+		gateway.LostScopes = nil // They describe history, not the gateway.
 		for _, field := range gateway.listURLFields() {
 			if prefix, userInfo, suffix := splitUserInfo(*field); userInfo != "" {
 				*field = prefix + OmittedUserInfo + suffix
 			}
 		}
-		if version.OmittedGatewayTargets.AppliesAt(protocolVersion) {
-			gateway.omitTargets()
-			logged[index].SealedTargets = []byte(gateway.SealedTargets)
-		}
-		logged[index].Gateway = gateway
+		gateway.omitTargets()
+		logged[index] = loggedGateway{Gateway: gateway, SealedTargets: []byte(gateway.SealedTargets)}
 	}
 	encoded, _ := json.Marshal(logged) // No field can fail to encode.
 	return encoded

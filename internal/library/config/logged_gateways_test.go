@@ -1,12 +1,12 @@
 package config_test
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 func TestLoggedURLsGetACredentialOnlyFromTheSameOrigin(t *testing.T) {
@@ -15,7 +15,7 @@ func TestLoggedURLsGetACredentialOnlyFromTheSameOrigin(t *testing.T) {
 			{Name: "bank", URL: rawURL, BulkURL: rawURL, LookupURL: rawURL, ListURL: rawURL, ScopeURLs: [3]string{rawURL, rawURL, rawURL}},
 			{Name: "other", URL: "https://bank/a@b"},
 		}
-		encoded := config.EncodeGateways(gateways, version.Fifth)
+		encoded := config.EncodeGateways(gateways)
 		require.NotContains(t, string(encoded), "secret")
 		decoded, err := config.DecodeGateways(encoded, gateways, nil)
 		require.NoError(t, err)
@@ -34,7 +34,7 @@ func TestLoggedURLsGetACredentialOnlyFromTheSameOrigin(t *testing.T) {
 func TestLoggedURLsGetTheirPathAndQueryFromTheBackup(t *testing.T) {
 	original := config.Gateway{Name: "bank", URL: "https://bank/secret/%70ay?key=secret", ListURL: "https://bank?secret"}
 	gateways := []config.Gateway{original, {Name: "added", URL: "https://other/secret/%70ay?key=secret", ListURL: "https://other"}}
-	encoded := config.EncodeGateways(gateways, version.Fifth)
+	encoded := config.EncodeGateways(gateways)
 	require.NotContains(t, string(encoded), "secret")
 	decoded, err := config.DecodeGateways(encoded, gateways[:1], nil)
 	require.NoError(t, err)
@@ -45,9 +45,11 @@ func TestLoggedURLsGetTheirPathAndQueryFromTheBackup(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, decoded[0].URL, "https://bank"+config.OmittedTargetPrefix)
 
-	decoded, err = config.DecodeGateways(config.EncodeGateways(gateways, version.Fourth), nil, nil)
+	plain, err := json.Marshal(gateways)
 	require.NoError(t, err)
-	require.Equal(t, gateways, decoded, "the fourth release restores such an entry")
+	decoded, err = config.DecodeGateways(plain, nil, nil)
+	require.NoError(t, err)
+	require.Equal(t, gateways, decoded, "protocol 4 has logged the targets in plain text")
 }
 
 func TestSealedPathAndQueryNeedTheArchiveKey(t *testing.T) {
@@ -56,7 +58,7 @@ func TestSealedPathAndQueryNeedTheArchiveKey(t *testing.T) {
 		sealed := expected
 		sealed.SealTargets([32]byte{1})
 		require.NotContains(t, sealed.SealedTargets, "secret")
-		return config.EncodeGateways([]config.Gateway{sealed}, version.Fifth)
+		return config.EncodeGateways([]config.Gateway{sealed})
 	}
 	require.Equal(t, encodeSealed(), encodeSealed())
 	require.NotContains(t, string(encodeSealed()), "secret")

@@ -8,7 +8,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 func TestInvalidTenantFieldFailsADeploymentAndAdmitsNoTenant(t *testing.T) {
@@ -25,13 +24,9 @@ func TestInvalidTenantFieldFailsADeploymentAndAdmitsNoTenant(t *testing.T) {
 	}
 }
 
-func TestOnlyATenantFieldCanBeDeployedBelowProtocol4(t *testing.T) {
+func TestDeploymentRefusesARoleWithoutANamespace(t *testing.T) {
 	manifest := schematest.NewManifest()
 	manifest.Handlers[0].TenantField = "member_id"
-	require.NoError(t, schema.CheckProtocolFeatures(manifest, false, version.Third))
-	require.ErrorContains(t, schema.CheckProtocolFeatures(manifest, true, version.Third), "protocol version 4")
 	manifest.Handlers[0].RequiredRoles = []string{"approver"}
 	require.ErrorContains(t, schema.CheckCompatibility(nil, manifest), "NAMESPACE:NAME")
-	require.ErrorContains(t, schema.CheckProtocolFeatures(manifest, false, version.Third), "protocol version 4")
-	require.NoError(t, schema.CheckProtocolFeatures(manifest, true, version.Fourth))
 }

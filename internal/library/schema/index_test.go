@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/limits"
 )
 
@@ -50,12 +49,6 @@ func TestInvalidIndexIsRefusedByADeploymentOnly(t *testing.T) {
 		require.NoError(t, err, message)
 		require.ErrorContains(t, CheckCompatibility(&wire.Catalog{}, manifest), message)
 	}
-}
-
-func TestIndexNeedsProtocolFour(t *testing.T) {
-	manifest := newIndexedManifest(func(*wire.Manifest, *wire.TableIndex) {})
-	require.ErrorContains(t, CheckProtocolFeatures(manifest, false, version.Third), "finalize-upgrade")
-	require.NoError(t, CheckProtocolFeatures(manifest, false, version.Fourth))
 }
 
 func TestIndexIDChangesOnlyWithItsKeys(t *testing.T) {

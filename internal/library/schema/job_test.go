@@ -7,7 +7,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // newJobManifest has the job "reprice", whose visit has the fields entity_id, request and row.
@@ -32,7 +31,6 @@ func newJobManifest(change func(*wire.Manifest)) *wire.Manifest {
 
 func TestDeploymentChecksJobs(t *testing.T) {
 	deployed := newJobManifest(func(*wire.Manifest) {})
-	require.ErrorContains(t, CheckProtocolFeatures(deployed, false, version.Third), "finalize-upgrade")
 	catalog := &wire.Catalog{Modules: []*wire.CatalogModule{{
 		Name: "billing", ActiveCodeHash: []byte{1}, Versions: []*wire.ModuleVersion{{CodeHash: []byte{1}, Manifest: deployed}},
 	}}}

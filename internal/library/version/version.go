@@ -2,8 +2,20 @@
 //
 // A protocol version fixes how log entries are applied, and every stored and
 // peer format. A cluster runs one version at a time, which its leaders write into
-// each entry. A change to any of those takes a Rule of an unreleased version: keep
-// the old behavior for entries of older versions until Oldest passes them.
+// each entry. A change to any of those takes a Rule of an unreleased version.
+//
+// A node applies the entries of every version, because disks and archives keep them,
+// but proposes only OldestServed or a later one. So a Rule up to OldestServed belongs only
+// in code that applies an entry or reads stored data, never in code that serves a request.
+// On the data of an earlier version:
+//
+//  1. Each leader writes OldestServed into its first entry, and a replica answers nothing before it has applied that.
+//  2. The control group records OldestServed. Only then does a node change the format of its data directory.
+//  3. Until a node has that record, it refuses the peers that still run an earlier version. Among those it
+//     is in no majority, so it commits nothing, and the previous build can start on its data again.
+//
+// Serving every version would allow a rolling upgrade from any release, but each
+// mechanism of a leader would need a variant, and its tests, for each version.
 package version
 
 import (
@@ -24,15 +36,20 @@ const (
 	Sixth  = 6
 )
 
-// OldestPeer is the version that the build of every peer must implement, whichever version the cluster runs.
-// Nodes rely on the messages of that build: execution on append, restart markers, read checks and relayed contacts.
-const OldestPeer = Third
+// OldestServed is the oldest version of an entry that this build proposes, and of a peer that it accepts.
+const OldestServed = Fifth
+
+// Serving is the Rule that a cluster, a peer or a replica's state needs before this build serves with it.
+const Serving Rule = OldestServed
 
 // supportedText is a string so that the upgrade test can link a build with another range.
 var supportedText = "1-6"
 
-// Supported is the range of protocol versions that this build implements.
+// Supported is the range of protocol versions whose entries this build applies.
 var Supported = mustParseRange(supportedText)
+
+// Served is the range of protocol versions that a cluster of this build can run.
+var Served = Range{Oldest: max(Supported.Oldest, OldestServed), Newest: Supported.Newest}
 
 // Range is an inclusive range of protocol versions.
 type Range struct {
@@ -72,13 +89,14 @@ func (r Range) Overlaps(other Range) bool {
 // Build describes an executable.
 type Build struct {
 	// Version is the Go module's version, which includes the commit.
-	Version          string `json:"version"`
-	ProtocolVersions Range  `json:"protocol_versions"`
+	Version string `json:"version"`
+	// ProtocolVersions is Served. A node of any release refuses to restart as a build without its cluster's version.
+	ProtocolVersions Range `json:"protocol_versions"`
 }
 
 // GetBuild describes the running executable.
 func GetBuild() Build {
-	build := Build{Version: "unknown", ProtocolVersions: Supported}
+	build := Build{Version: "unknown", ProtocolVersions: Served}
 	if info, found := debug.ReadBuildInfo(); found {
 		build.Version = info.Main.Version
 	}

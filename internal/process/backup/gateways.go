@@ -66,7 +66,7 @@ func findGatewaysWithScope(partitions []*restoredPartition) map[string]bool {
 	hasScope := map[string]bool{}
 	for _, p := range partitions {
 		for _, outbox := range p.machine.GetOutboxes().ListOutboxes() {
-			// Intents of protocol 1 have config.Gateway.FirstProtocolScope.
+			// Intents of protocol 1 have a scope that the log does not record.
 			if outbox.KeyScope > wire.ScopeUnused || outbox.KeyScope == wire.ScopeUnrecorded && outbox.LastSequence > 0 {
 				hasScope[outbox.Gateway] = true
 			}

@@ -22,7 +22,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/delay"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/server"
 )
 
@@ -193,7 +192,7 @@ func (h *host) forwardAction(ctx context.Context, action *wire.OperatorAction) (
 // orders actions by version and may not read a node's config.
 func (h *host) recordProtocolVersion(ctx context.Context) error {
 	active, current := h.GetProtocolVersion(), h.GetCatalog()
-	if !version.OrderedActions.AppliesAt(active) || current != nil && current.GetWireCatalog().GetProtocolVersion() >= active {
+	if current != nil && current.GetWireCatalog().GetProtocolVersion() >= active {
 		return nil
 	}
 	return h.administer(ctx, &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: active}})

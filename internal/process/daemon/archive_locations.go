@@ -105,7 +105,7 @@ func (i *instance) scrubLocations(ctx context.Context) time.Duration {
 }
 
 func (i *instance) listVoters() quorumstore.Voters {
-	voters := quorumstore.Voters{MayGrow: version.ArchiveLocations.AppliesAt(i.node.GetProtocolVersion())}
+	voters := quorumstore.Voters{MayGrow: version.ArchiveLocations.AppliesAt(i.node.GetRecordedProtocolVersion())}
 	liveness := i.node.GetLiveness()
 	for _, member := range i.node.Describe().Nodes {
 		id := group.NodeID(member.Id)
@@ -144,9 +144,6 @@ func (i *instance) listLocations() (locations []client.ArchiveLocation) {
 		return nil
 	}
 	for _, status := range statuses {
-		if status.State == quorumstore.StateJoining && !version.ArchiveLocations.AppliesAt(i.node.GetProtocolVersion()) {
-			status.Detail = "it can join only after 'quorate cluster finalize-upgrade'"
-		}
 		locations = append(locations, client.ArchiveLocation{URL: status.URL, State: string(status.State), Detail: status.Detail})
 	}
 	return locations

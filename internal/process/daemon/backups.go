@@ -8,7 +8,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/delay"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
@@ -82,7 +81,7 @@ func listEpochIDs(self *node.Node) (epochIDs []uint64) {
 }
 
 func isBackupCoordinator(self *node.Node, id group.NodeID) bool {
-	return self.GetLeader(group.ControlID) == id && version.StateHashes.AppliesAt(self.GetProtocolVersion()) && self.IsReady()
+	return self.GetLeader(group.ControlID) == id && self.IsReady()
 }
 
 func (i *instance) createScheduledBackup(ctx context.Context) (*backup.Manifest, error) {

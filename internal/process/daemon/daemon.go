@@ -114,9 +114,6 @@ func Run(ctx context.Context, options Options) error {
 			return nil
 		}
 		if err == nil {
-			err = provision.LoadFirstScopes(options.ConfigPath, nodeConfig)
-		}
-		if err == nil {
 			err = next.run(ctx)
 		}
 		if isDiskFull(err) {

@@ -182,7 +182,7 @@ func (i *instance) createTransport() *transport.Transport {
 	transportConfig.OnFault, transportConfig.Runtime = i.reportFault, i.runtime
 	transportConfig.MaxAbsence = recovery.RecordLifetime
 	transportConfig.AreAddressesCurrent = func() bool { return i.node.ArePeersCurrent() }
-	transportConfig.GetProtocolVersion = func() uint32 { return i.node.GetProtocolVersion() }
+	transportConfig.GetRecordedProtocolVersion = func() uint32 { return i.node.GetRecordedProtocolVersion() }
 	if i.certificates != nil {
 		transportConfig.Certificates = i.certificates
 	}

@@ -42,12 +42,12 @@ func (i *instance) initializeUpgradedArchive(ctx context.Context, execute execut
 }
 
 // checkArchived reports whether any partition has archived an entry. It asks the leaders, since a local replica
-// may be empty or old. isKnown is false if a leader does not serve.
+// may be empty or old. isKnown is false if a leader does not answer. None serves yet: the upgrade is a cold start, which awaits the archive.
 func checkArchived(ctx context.Context, execute executeFunc, partitionCount int) (hasArchived, isKnown bool) {
 	for partition := range uint32(partitionCount) {
-		if status := fetchPartitionStatus(ctx, execute, partition, &wire.PartitionStatusRequest{}); status.GetArchivedIndex() > 0 {
+		if status := fetchPartitionStatus(ctx, execute, partition, &wire.PartitionStatusRequest{ConfirmLeadership: true}); status.GetArchivedIndex() > 0 {
 			return true, true
-		} else if !status.GetServing() {
+		} else if status == nil {
 			return false, false
 		}
 	}

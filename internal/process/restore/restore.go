@@ -319,11 +319,6 @@ func (r *restoration) installCluster(ctx context.Context, directory string) erro
 		}
 		cluster.Backup.BlobStore, cluster.Backup.KeyFile = location, ""
 	}
-	// Each node keeps these scopes in a file of its own.
-	cluster.Gateways = slices.Clone(cluster.Gateways)
-	for index := range cluster.Gateways {
-		cluster.Gateways[index].FirstProtocolScope = 0
-	}
 	cluster.PredecessorRequestTimeout = r.cut.RequestTimeout
 	var err error
 	if r.created, err = provision.CreateCluster(cluster); err != nil {
@@ -355,9 +350,6 @@ func copyKeyFile(sourcePath, targetPath string) error {
 func (r *restoration) installNode(ctx context.Context, configPath string) error {
 	node, err := config.LoadNode(configPath)
 	if err != nil {
-		return err
-	}
-	if err := provision.WriteFirstScopes(configPath, node, r.Cluster.Original.Gateways); err != nil {
 		return err
 	}
 	restored := successor.RestoredFile{Restore: r.cut.Restore, PredecessorURLs: r.PredecessorURLs, RestoreFence: r.fence}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/access"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/connlimit"
 	"github.com/nivara-health/quorate/internal/process/fairshare"
 	"github.com/nivara-health/quorate/internal/process/issuer"
@@ -139,9 +138,6 @@ func (a *authorizer) authenticateToken(ctx context.Context, token string) (*prin
 }
 
 func (a *authorizer) authenticateIssuedToken(ctx context.Context, token string) (*principal, *problem) {
-	if current := a.host.GetProtocolVersion(); !version.Callers.AppliesAt(current) {
-		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "an OIDC token needs protocol version %d, and node %v has %d", version.Fourth, a.nodeID, current)
-	}
 	issued, err := a.issuer.VerifyToken(ctx, token)
 	if errors.Is(err, issuer.ErrKeysUnavailable) {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "node %v: %v", a.nodeID, err)

@@ -9,12 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/library/session"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // These bound the requests of readPositions.
@@ -22,24 +19,6 @@ const (
 	maxPositionRequestCount = 64
 	positionTimeout         = 3 * time.Second
 )
-
-// checkProtocolFeatures repeats a check of the control group, whose leader may run a release that ignores a feature of the module.
-func (s *Server) checkProtocolFeatures(ctx context.Context, compressedArtifact []byte) *problem {
-	if s.host.GetProtocolVersion() == version.Supported.Newest {
-		return nil
-	}
-	artifact, err := execution.DecompressArtifact(compressedArtifact)
-	if err != nil || catalog.CheckArtifactFeatures(artifact, s.host.GetProtocolVersion()) == nil {
-		return nil // The control group describes a malformed artifact.
-	}
-	if failure := confirmCatalog(ctx, s.backend); failure != nil {
-		return failure
-	}
-	if err := catalog.CheckArtifactFeatures(artifact, s.host.GetProtocolVersion()); err != nil {
-		return newInvalidRequest("%v", err)
-	}
-	return nil
-}
 
 func (s *Server) runDeployment(r *http.Request, deploy *wire.DeployRequest) (any, *problem) {
 	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Deploy{Deploy: deploy}}

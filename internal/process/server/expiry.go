@@ -9,7 +9,6 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/schema"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (
@@ -45,9 +44,6 @@ func parseExpirySetting(module string, body []byte) (*wire.ExpirySetting, *probl
 }
 
 func (s *Server) postExpirySetting(w http.ResponseWriter, r *http.Request) (any, *problem) {
-	if !version.RowExpiry.AppliesAt(s.host.GetProtocolVersion()) {
-		return nil, newInvalidRequest("rows can expire only after 'quorate cluster finalize-upgrade'")
-	}
 	body, failure := readBody(w, r, maxExpirySettingBytes)
 	if failure != nil {
 		return nil, failure

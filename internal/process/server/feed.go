@@ -12,7 +12,6 @@ import (
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/feed"
 	"github.com/nivara-health/quorate/internal/library/schema"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // maxFeedRequestCount bounds a node's unfinished requests for pages. Most of them wait for a record.
@@ -176,9 +175,6 @@ func (s *Server) getRows(_ http.ResponseWriter, r *http.Request) (any, *problem)
 
 func (s *Server) postFeedAction(action wire.EffectAction) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
-		if current := s.host.GetProtocolVersion(); !version.ChangeFeed.AppliesAt(current) {
-			return nil, newInvalidRequest("the change feed needs protocol version %d, and the cluster has %d", version.ChangeFeed, current)
-		}
 		input := parameters{request: r}
 		operation := &wire.EffectOperation{OperationId: input.getIdempotencyKey(), Action: action}
 		request := &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}}

@@ -9,7 +9,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/feed"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/server/servertest"
 )
 
@@ -37,7 +36,6 @@ func TestRowWithAnUnknownFieldNeedsTheCurrentCatalog(t *testing.T) {
 	cluster.Deploy(t, newLedgerManifest(paid))
 	node.Catalog.Store(cluster.Catalog.Load())
 	cluster.Deploy(t, newLedgerManifest(paid), newLedgerManifest(paid, schematest.NewInt(2, "held")))
-	node.Host.ProtocolVersion.Store(version.Second)
 	node.Intercept(func(_ *wire.Request, respond func(*wire.Response)) {
 		respond(&wire.Response{Detail: &wire.Response_Feed{Feed: newLedgerPage()}})
 	})
@@ -56,7 +54,6 @@ func TestFieldOfADeploymentThatTheControlGroupLostIsNeverOmitted(t *testing.T) {
 		cluster := servertest.StartCluster(t, 1)
 		cluster.Deploy(t, newLedgerManifest(paid))
 		node := cluster.Nodes[0]
-		node.Host.ProtocolVersion.Store(version.Second)
 		node.Intercept(func(request *wire.Request, respond func(*wire.Response)) {
 			response := newLedgerPage()
 			if request.GetFeed().GetListVersions() {

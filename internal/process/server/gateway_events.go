@@ -15,7 +15,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/library/webhook"
 	"github.com/nivara-health/quorate/internal/process/connlimit"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
@@ -103,10 +102,7 @@ func (e *eventReceiver) receiveEvent(w http.ResponseWriter, r *http.Request) *pr
 func (e *eventReceiver) escalateEvent(ctx context.Context, partition uint32, operation *wire.EffectOperation) *problem {
 	operation.Action = wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT
 	request := &wire.Request{Group: partition, Operation: &wire.Request_EffectOperation{EffectOperation: operation}}
-	failure := newProblem(wire.Code_CODE_UNAVAILABLE, "no module can take the event, and an operator can only after 'quorate cluster finalize-upgrade'")
-	if version.EscalatedEvents.AppliesAt(e.server.host.GetProtocolVersion()) {
-		_, failure = e.server.execute(ctx, request, requestTimeout)
-	}
+	_, failure := e.server.execute(ctx, request, requestTimeout)
 	e.server.logger.Warn("no module can take a gateway's event", "gateway", operation.Gateway, "key", operation.Key,
 		"status", operation.AnnouncedOutcome.FormatName(), "needs_review", failure == nil)
 	return failure

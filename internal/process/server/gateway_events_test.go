@@ -13,7 +13,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/library/webhook"
 	"github.com/nivara-health/quorate/internal/process/server"
 	"github.com/nivara-health/quorate/internal/process/server/servertest"
@@ -74,10 +73,7 @@ func TestEventIsAcknowledgedOnlyByItsPartition(t *testing.T) {
 	const notFound, noAnswer = wire.Code_CODE_NOT_FOUND, wire.Code(-1)
 	node, postEvent := startEventNode(t)
 	for codes, expectedStatus := range map[[servertest.PartitionCount]wire.Code]int{
-		{noAnswer, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OK}: http.StatusNoContent,
-		// Below protocol 5, no operator can take these.
-		{noAnswer, notFound, wire.Code_CODE_TOO_OLD}:                           http.StatusServiceUnavailable,
-		{notFound, notFound, notFound}:                                         http.StatusServiceUnavailable,
+		{noAnswer, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OK}:              http.StatusNoContent,
 		{notFound, wire.Code_CODE_UNAVAILABLE, notFound}:                       http.StatusServiceUnavailable,
 		{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OUTCOME_UNKNOWN, notFound}: http.StatusGatewayTimeout,
 	} {
@@ -94,7 +90,6 @@ func TestEventIsAcknowledgedOnlyByItsPartition(t *testing.T) {
 
 func TestEventIsNotEscalatedWhileAPartitionMayHaveItsPayment(t *testing.T) {
 	node, postEvent := startEventNode(t)
-	node.Host.ProtocolVersion.Store(version.Fifth)
 	for failedPartition := range uint32(servertest.PartitionCount) {
 		node.Intercept(func(request *wire.Request, respond func(*wire.Response)) {
 			switch {
@@ -112,7 +107,6 @@ func TestEventIsNotEscalatedWhileAPartitionMayHaveItsPayment(t *testing.T) {
 
 func TestEventThatNoModuleCanTakeIsEscalated(t *testing.T) {
 	node, postEvent := startEventNode(t)
-	node.Host.ProtocolVersion.Store(version.Fifth)
 	for _, test := range []struct {
 		state             string
 		code              wire.Code

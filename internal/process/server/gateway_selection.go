@@ -13,7 +13,6 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // randomIDOffset is the index of the first byte of a UUIDv7 that follows its time, version and variant.
@@ -44,8 +43,7 @@ func listModuleGateways(description *wire.ClusterDescription) (gateways []string
 // selectGateways returns the gateways that operation addresses, or records a failure in input. It extends a pause of all to later ones,
 // and names those that a resume must leave paused.
 func (s *Server) selectGateways(input *parameters, operation *wire.EffectOperation) []string {
-	pausesLaterGateways := version.LaterGatewayPauses.AppliesAt(s.host.GetProtocolVersion())
-	if operation.Action == wire.EffectAction_EFFECT_ACTION_RESUME && pausesLaterGateways {
+	if operation.Action == wire.EffectAction_EFFECT_ACTION_RESUME {
 		operation.KnownGateways = listKnownGateways(s.backend.Describe())
 	}
 	if operation.Gateway != "" {
@@ -53,7 +51,7 @@ func (s *Server) selectGateways(input *parameters, operation *wire.EffectOperati
 	}
 	gateways := s.listGateways()
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_PAUSE {
-		operation.PausesLaterGateways, gateways = pausesLaterGateways, listKnownGateways(s.backend.Describe())
+		operation.PausesLaterGateways, gateways = true, listKnownGateways(s.backend.Describe())
 	}
 	if len(gateways) == 0 || len(gateways) > 1 && operation.Action != wire.EffectAction_EFFECT_ACTION_PAUSE {
 		input.fail("field gateway is missing, expected one of %q", gateways)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/server/servertest"
 )
 
@@ -53,7 +52,6 @@ func TestPauseThatOnlySomeGatewaysConfirmHasAnUnknownOutcome(t *testing.T) {
 
 func TestResumeNamesTheGatewaysThatItsNodeKnows(t *testing.T) {
 	node := servertest.StartCluster(t, 1).Nodes[0]
-	node.Host.ProtocolVersion.Store(version.Fifth)
 	operations := make(chan *wire.EffectOperation, 1)
 	node.Intercept(func(request *wire.Request, respond func(*wire.Response)) {
 		if operation := request.GetEffectOperation(); operation.GetAction() == wire.EffectAction_EFFECT_ACTION_RESUME {

@@ -14,7 +14,6 @@ import (
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/jobrules"
 )
 
@@ -55,10 +54,9 @@ func (p *parameters) getJobKey() placement.JobKey {
 	return key
 }
 
-// listJobs returns an empty list below protocol 4, whose partitions may not know the request.
 func (s jobRoutes) listJobs(input *parameters, selection *wire.ListJobsRequest) (*wire.JobList, *problem) {
-	if input.failure != nil || !version.Jobs.AppliesAt(s.host.GetProtocolVersion()) {
-		return &wire.JobList{}, input.failure
+	if input.failure != nil {
+		return nil, input.failure
 	}
 	request := &wire.Request{Group: uint32(placement.JobOwnerPartition), Operation: &wire.Request_ListJobs{ListJobs: selection}}
 	response, failure := s.execute(input.request.Context(), request, requestTimeout)
@@ -103,9 +101,6 @@ func (s jobRoutes) getJobFailures(_ http.ResponseWriter, r *http.Request) (any, 
 
 func (s jobRoutes) postJobAction(action wire.EffectAction) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
-		if !version.Jobs.AppliesAt(s.host.GetProtocolVersion()) {
-			return nil, newInvalidRequest("jobs need 'quorate cluster finalize-upgrade'")
-		}
 		input := parameters{request: r}
 		key := input.getJobKey()
 		operation := &wire.EffectOperation{OperationId: input.getIdempotencyKey(), Action: action, Key: key.String()}

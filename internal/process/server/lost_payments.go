@@ -30,7 +30,7 @@ func convertPaymentHold(hold *wire.PaymentHold) *client.PaymentHold {
 		return nil
 	}
 	return &client.PaymentHold{
-		Since: convertTime(hold.SinceUnixNanos), NeedsStatement: hold.NeedsStatement, NeedsUpgrade: !hold.IsReleasable && len(hold.Causes) > 0,
+		Since: convertTime(hold.SinceUnixNanos), NeedsStatement: hold.NeedsStatement,
 		StatementSince: convertTime(hold.StatementSinceUnixNanos), StatementUntil: convertTime(hold.StatementUntilUnixNanos),
 		Causes: hold.Causes, Stage: client.HoldStage(strings.ToLower(strings.TrimPrefix(hold.Stage.String(), "MANUAL_HOLD_STAGE_"))),
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/server/servertest"
 )
 
@@ -25,7 +24,6 @@ func TestScopedTokenAddsNoSendOrCallToAnotherModule(t *testing.T) {
 			fmt.Sprintf("POST /v1/modules/claims/versions/%x/activate", schematest.GetCodeHash(0)): nil,
 		} {
 			cluster := servertest.StartCluster(t, 1)
-			cluster.Nodes[0].Host.ProtocolVersion.Store(version.Second)
 			deployWithScope := func(modules ...string) reply {
 				return sendWithToken(t, cluster.Nodes[0], addToken(cluster.Nodes[0], access.RoleDeploy, modules...), route, string(body))
 			}

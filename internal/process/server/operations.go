@@ -70,9 +70,6 @@ func (s *Server) postModule(w http.ResponseWriter, r *http.Request) (any, *probl
 	if failure := s.authorizer.authorizeArtifact(r.Context(), artifact); failure != nil {
 		return nil, failure
 	}
-	if failure := s.checkProtocolFeatures(r.Context(), artifact); failure != nil {
-		return nil, failure
-	}
 	describeAction(r, "artifact with SHA-256 %x", sha256.Sum256(artifact))
 	return s.runDeployment(r, deploy)
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/issuer"
 	"github.com/nivara-health/quorate/internal/process/issuer/issuertest"
 	"github.com/nivara-health/quorate/internal/process/server"
@@ -109,11 +108,6 @@ func TestTokenWithTenantIsValidated(t *testing.T) {
 		return sendRequest(t, node, "POST /v1/tokens", fmt.Sprintf(`{"token_hash":%q,%s}`, hex.EncodeToString(hash[:]), fields))
 	}
 	const valid = `"name":"clinic","roles":["submit","claims:approver"],"tenant":"r05/P1"`
-	node.Host.ProtocolVersion.Store(version.Third)
-	for _, fields := range []string{valid, `"name":"a","roles":["claims:approver"]`, `"name":"a","roles":["read"],"tenant":"P"`} {
-		requireProblem(t, postToken(fields), 400, "invalid_request", "needs protocol version 4")
-	}
-	node.Host.ProtocolVersion.Store(version.Fourth)
 	for fields, expected := range map[string]string{
 		`"roles":["submit"],"tenant":""`:                                 "tenant has 0 bytes",
 		`"roles":["submit"],"tenant":null`:                               "tenant is null",
@@ -182,7 +176,6 @@ func startNodeWithIssuer(t *testing.T) (*servertest.Node, *issuertest.Issuer) {
 	verifier := issuer.NewVerifier(issuer.Options{OIDC: mock.GetConfig(), GetTime: time.Now, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, verifier.RefreshKeys(t.Context()))
 	node := servertest.StartConfiguredCluster(t, 1, func(config *server.Config) { config.Issuer = verifier }).Nodes[0]
-	node.Host.ProtocolVersion.Store(version.Fourth)
 	return node, mock
 }
 
@@ -198,8 +191,6 @@ func TestOIDCTokenIsATenantsToken(t *testing.T) {
 	mock.IsDown.Store(true)
 	mock.AddKey()
 	requireProblem(t, sendWithToken(t, node, mock.IssueToken("P1", nil), queryRoute, queryJSON), 503, "unavailable", "signing key")
-	node.Host.ProtocolVersion.Store(version.Third)
-	requireProblem(t, sendWithToken(t, node, token, queryRoute, queryJSON), 503, "unavailable", "needs protocol version 4")
 }
 
 func TestStreamRenewsItsTokenOnlyForTheSameTenant(t *testing.T) {

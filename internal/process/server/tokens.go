@@ -87,9 +87,6 @@ func (s *Server) postToken(w http.ResponseWriter, r *http.Request) (any, *proble
 		return nil, failure
 	}
 	created := updates[0]
-	if failure := s.checkCallersRule(r.Context(), created); failure != nil {
-		return nil, failure
-	}
 	describeAction(r, "token %s (%s), roles %v, modules %v, replaces %q", access.GetTokenID(created), created.Name, created.Roles, created.Modules, request.Replaces)
 	if failure := s.replicateCredentials(r.Context(), updates...); failure != nil {
 		return nil, failure
@@ -120,17 +117,6 @@ func validateTokenRequest(request *client.TokenRequest, hasTenant bool) error {
 		}
 	}
 	return nil
-}
-
-// checkCallersRule refuses a token that an earlier release could not load.
-func (s *Server) checkCallersRule(ctx context.Context, created *wire.Credential) *problem {
-	if !access.NeedsCallers(created) || version.Callers.AppliesAt(s.host.GetProtocolVersion()) {
-		return nil
-	}
-	if failure := confirmCatalog(ctx, s.backend); failure != nil || version.Callers.AppliesAt(s.host.GetProtocolVersion()) {
-		return failure
-	}
-	return newInvalidRequest("a tenant or a module's role needs protocol version %d; run 'quorate cluster finalize-upgrade' first", version.Fourth)
 }
 
 // buildCredentials returns the new credential and, for a rotation, the one that it replaces.

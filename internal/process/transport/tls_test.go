@@ -86,13 +86,18 @@ func TestRefusesDialerWithoutCommonProtocolVersion(t *testing.T) {
 	require.Error(t, node.checkDialerVersions(""))
 }
 
-func TestRefusesABuildBeforeTheThirdReleaseUnderEveryProtocol(t *testing.T) {
-	config := newConfig(1, "127.0.0.1:1")
-	config.GetProtocolVersion = func() uint32 { return version.First }
+func TestRefusesAPeerThatRunsAProtocolBelow5(t *testing.T) {
+	config, recordedVersion := newConfig(1, "127.0.0.1:1"), uint32(version.Fourth)
+	config.GetRecordedProtocolVersion = func() uint32 { return recordedVersion }
 	node := New(config)
 	defer node.Close()
-	require.NoError(t, node.checkDialerVersions("1-3"))
-	for _, offered := range []string{"1-1", "1-2"} {
-		require.ErrorContains(t, node.checkDialerVersions(offered), "without protocol 3 through the release with it first")
+	require.NoError(t, node.checkDialerVersions(node.getVersions().String()), "both have this build")
+	require.NoError(t, node.checkDialerVersions("5-5"))
+	for _, offered := range []string{"1-1", "1-2", "3-3", "4-4", "4-5"} {
+		require.ErrorContains(t, node.checkDialerVersions(offered), "upgrade to the fifth release")
 	}
+
+	recordedVersion = version.Fifth
+	require.NoError(t, node.checkDialerVersions("4-5"), "a node of the fifth release with an empty disk knows only its config's version")
+	require.ErrorContains(t, node.checkDialerVersions("4-4"), "upgrade the older binary")
 }

@@ -50,8 +50,8 @@ type Config struct {
 	PlacementDigest string
 	// Addresses gives the host:port to dial for each peer.
 	Addresses map[group.NodeID]string
-	// GetProtocolVersion returns the cluster's version, which a peer's build must implement. It may be nil.
-	GetProtocolVersion func() uint32
+	// GetRecordedProtocolVersion returns the cluster's version, which a peer's build must implement. It may be nil.
+	GetRecordedProtocolVersion func() uint32
 	// Certificates is nil without TLS.
 	Certificates Certificates
 	// Dial opens a connection; nil selects TCP.
@@ -76,9 +76,10 @@ type Statistics struct {
 
 // Transport implements network.Network, and http.Handler for Path.
 type Transport struct {
-	config   Config
-	peers    atomic.Pointer[map[group.NodeID]*peer]
-	receiver network.Receiver
+	logEarlierPeer sync.Once
+	config         Config
+	peers          atomic.Pointer[map[group.NodeID]*peer]
+	receiver       network.Receiver
 	// writeLoops write each lane without blocking. That of network.LaneNormal follows the loops that were ready
 	// before it, so that one write carries the messages of a whole pass over them. network.LaneBulk has none.
 	writeLoops [network.LaneCount]loop.Loop

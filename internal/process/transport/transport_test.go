@@ -204,7 +204,7 @@ func TestUnavailablePeerIsNoAuthenticationFailure(t *testing.T) {
 
 func TestIgnoresFramesAfterWrongDialerProof(t *testing.T) {
 	_, second := startPair(t, nil)
-	request, err := http.NewRequest(http.MethodGet, "http://"+second.address+Path+"?cluster=cluster&from=1&to=2&lane=0&versions=1-3&nonce=n", nil)
+	request, err := http.NewRequest(http.MethodGet, "http://"+second.address+Path+"?cluster=cluster&from=1&to=2&lane=0&versions=5-6&nonce=n", nil)
 	require.NoError(t, err)
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}}
 	connection, err := net.Dial("tcp", second.address)

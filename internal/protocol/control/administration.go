@@ -53,6 +53,15 @@ func (c *Control) administer(request *wire.AdministrationRequest, respond func(*
 	}
 }
 
+// raiseToMinProtocolVersion records the version that the partitions' leaders propose anyway.
+func (c *Control) raiseToMinProtocolVersion() {
+	if c.getProtocolVersion() >= c.config.MinProtocolVersion || len(c.administrations) > 0 {
+		return
+	}
+	raise := &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: c.config.MinProtocolVersion}
+	c.administer(&wire.AdministrationRequest{Operation: raise}, func(*wire.Response) {}) // Each entry and each change of status repeats it.
+}
+
 func (c *Control) validateAdministration(request *wire.AdministrationRequest) *wire.Response {
 	switch operation := request.Operation.(type) {
 	case *wire.AdministrationRequest_MergeCredentials:
@@ -60,11 +69,6 @@ func (c *Control) validateAdministration(request *wire.AdministrationRequest) *w
 		for _, update := range updates {
 			if err := access.Validate(update); err != nil {
 				return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
-			}
-			protocolVersion := max(c.config.Cluster.ProtocolVersion, c.machine.catalog.ProtocolVersion)
-			if access.NeedsCallers(update) && !version.Callers.AppliesAt(protocolVersion) {
-				return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST,
-					"a tenant or a module's role needs protocol version %d; run 'quorate cluster finalize-upgrade' first", version.Fourth)
 			}
 		}
 		if err := access.CheckCapacity(c.machine.catalog.Credentials, updates, c.config.Loop.GetUnixNanos()); err != nil {

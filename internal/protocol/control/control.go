@@ -22,6 +22,8 @@ import (
 // Config configures a Control.
 type Config struct {
 	Cluster *config.Cluster
+	// MinProtocolVersion is the version to which the leader raises the cluster of an earlier one.
+	MinProtocolVersion uint32
 	// Loop is the group's apply loop.
 	Loop    loop.Loop
 	Store   kv.Store
@@ -107,6 +109,7 @@ func (c *Control) UpdateStatus(status group.Status) {
 // advance starts whatever the leader can do in the current state.
 func (c *Control) advance() {
 	if c.status.Leading {
+		c.raiseToMinProtocolVersion()
 		c.advanceSubmissions()
 		c.advanceRollouts()
 		c.advancePlacement()

@@ -33,6 +33,7 @@ type fakePartition struct {
 
 // fixture plays the replica and the partitions of one Control.
 type fixture struct {
+	minProtocolVersion uint32
 	group.Replica
 	t           *testing.T
 	scheduler   *simloop.Scheduler
@@ -67,8 +68,9 @@ func (f *fixture) startLeader() {
 	f.process = f.scheduler.NewProcess()
 	f.loop = f.process.NewLoop("apply")
 	f.control = control.New(control.Config{
-		Cluster: &config.Cluster{ProtocolVersion: version.First, Placement: placement.Table{RootPartitionCount: partitionCount}, Gateways: []config.Gateway{{Name: "bank"}}},
-		Loop:    f.loop, Store: f.store, Replica: f, Partitions: f, VerifyLoop: f.process.NewLoop("verify"),
+		Cluster:            &config.Cluster{ProtocolVersion: version.First, Placement: placement.Table{RootPartitionCount: partitionCount}, Gateways: []config.Gateway{{Name: "bank"}}},
+		MinProtocolVersion: f.minProtocolVersion,
+		Loop:               f.loop, Store: f.store, Replica: f, Partitions: f, VerifyLoop: f.process.NewLoop("verify"),
 		VerifyArtifact: func(artifact *wire.Artifact) error {
 			if string(artifact.Wasm) == "invalid" {
 				return errors.New("not Wasm")
@@ -282,16 +284,6 @@ func TestRollbackByCodeHashUndoesAnAddedEffectAndRunsOnce(t *testing.T) {
 	f.requireActive(third.CodeHash)
 }
 
-func TestOnRejectionIsRefusedUntilProtocolTwo(t *testing.T) {
-	f := newFixture(t)
-	manifest := schematest.NewManifest()
-	manifest.Handlers[0].RejectedTarget = "other/record"
-	artifact := execution.CompressArtifact(&wire.Artifact{Wasm: []byte("1"), Manifest: wire.Marshal(manifest)})
-	require.Contains(t, f.deploy(1, artifact).Message, "uses OnRejection, which needs protocol version 2")
-	f.raiseProtocolVersion()
-	require.Equal(t, wire.Code_CODE_OK, f.deploy(2, artifact).Code)
-}
-
 func TestCallsAreCheckedAtDeploymentAndAtRollback(t *testing.T) {
 	f := newFixture(t)
 	compressManifest := func(manifest *wire.Manifest) []byte {
@@ -304,16 +296,21 @@ func TestCallsAreCheckedAtDeploymentAndAtRollback(t *testing.T) {
 	caller := compressManifest(&wire.Manifest{
 		Module: "caller", Imports: []*wire.Import{{Module: callee.Module, Handler: handler.Name, Request: handler.Request}},
 	})
-	require.Contains(t, f.deploy(3, caller).Message, "calls other modules, which needs protocol version 2")
-	f.raiseProtocolVersion()
 
 	f.partitions[0].isDown = true
 	require.Empty(t, f.deploy(4, caller).CodeHash, "the caller's deployment is expected to be in progress")
 	require.Contains(t, f.submitDeployment(5, &wire.DeployRequest{CodeHash: rollback}).Message, "exports no such handler")
 }
 
-func (f *fixture) raiseProtocolVersion() {
-	raise := &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: 2}}
-	f.control.Handle(&wire.Request{Operation: &wire.Request_Administration{Administration: raise}}, func(*wire.Response) {})
-	f.scheduler.RunFor(time.Second)
+func TestLeaderRaisesAnEarlierProtocolOnce(t *testing.T) {
+	f := newFixture(t)
+	require.Zero(t, f.catalog.GetProtocolVersion())
+	logIndex := f.logIndex
+	f.minProtocolVersion = version.OldestServed
+	for range 2 {
+		f.startLeader()
+		f.scheduler.RunFor(time.Second)
+		require.EqualValues(t, version.OldestServed, f.catalog.ProtocolVersion)
+		require.Equal(t, logIndex+1, f.logIndex)
+	}
 }

@@ -47,8 +47,6 @@ const (
 
 // submission is the leader's memory of one operation whose outcome somebody awaits.
 type submission struct {
-	// readsCaller is set with version.
-	readsCaller bool
 	request     *wire.DeployRequest
 	requestHash [sha256.Size]byte
 	phase       phase
@@ -177,12 +175,12 @@ func (s *submission) addWaiter(requestHash [sha256.Size]byte, respond func(*wire
 func (c *Control) startVerification(s *submission) {
 	compressed := s.request.CompressedArtifact
 	c.config.VerifyLoop.Post(func() {
-		version, readsCaller, err := c.verify(compressed)
+		version, err := c.verify(compressed)
 		c.config.Loop.Post(func() {
 			if s.phase != phaseVerifying {
 				return
 			}
-			s.phase, s.version, s.readsCaller = phaseVerified, version, readsCaller
+			s.phase, s.version = phaseVerified, version
 			if err != nil {
 				s.respond(wire.Code_CODE_INVALID_REQUEST, err.Error())
 			}
@@ -192,28 +190,28 @@ func (c *Control) startVerification(s *submission) {
 }
 
 // verify runs on the verify loop, and reads no state.
-func (c *Control) verify(compressed []byte) (_ *wire.ModuleVersion, readsCaller bool, _ error) {
+func (c *Control) verify(compressed []byte) (*wire.ModuleVersion, error) {
 	artifact, err := execution.DecompressArtifact(compressed)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	manifest, err := schema.DecodeManifest(artifact.Manifest)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	if _, err := schema.Compile(manifest); err != nil {
-		return nil, false, fmt.Errorf("invalid manifest: %w", err)
+		return nil, fmt.Errorf("invalid manifest: %w", err)
 	}
 	for _, effect := range manifest.Effects {
 		if !slices.ContainsFunc(c.config.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == effect.Gateway }) {
-			return nil, false, fmt.Errorf("effect %s names gateway %q, which the cluster does not configure", effect.Name, effect.Gateway)
+			return nil, fmt.Errorf("effect %s names gateway %q, which the cluster does not configure", effect.Name, effect.Gateway)
 		}
 	}
 	if err := c.config.VerifyArtifact(artifact); err != nil {
-		return nil, false, fmt.Errorf("verify artifact: %w", err)
+		return nil, fmt.Errorf("verify artifact: %w", err)
 	}
 	codeHash := execution.ComputeCodeHash(artifact)
-	return &wire.ModuleVersion{CodeHash: codeHash[:], Manifest: manifest}, execution.ReadsCaller(artifact), nil
+	return &wire.ModuleVersion{CodeHash: codeHash[:], Manifest: manifest}, nil
 }
 
 // advanceSubmissions keeps at most one proposal in flight, so that each is
@@ -276,7 +274,7 @@ func (c *Control) proposeDeployment(s *submission) {
 		pendingCodeHashes = append(pendingCodeHashes, pending.CodeHash)
 	}
 	err := cmp.Or(checkManifest(catalog, manifest), checkManifest(c.machine.predictCatalog(), manifest),
-		schema.CheckProtocolFeatures(manifest, s.readsCaller, c.getProtocolVersion()), schema.CheckCalls(catalog, pendingCodeHashes, manifest))
+		schema.CheckCalls(catalog, pendingCodeHashes, manifest))
 	if err != nil {
 		s.respond(wire.Code_CODE_INVALID_REQUEST, err.Error())
 		return

@@ -16,7 +16,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/probe"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/control/controlpb"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
@@ -190,14 +189,9 @@ func (c *Control) planMoves(p *placementState) {
 	observation := topology.Observation{
 		GetLiveness: c.getLiveness, Groups: make([]*topology.GroupReport, len(next.Groups)),
 		DisableBalancing: c.config.Cluster.DisableBalancing, Loads: p.loads, BlocksRemoval: p.blocksRemoval, Capacities: p.capacities,
-		Delays: &p.delays,
+		Delays: &p.delays, Zones: p.zones, Distances: &p.distances,
 	}
-	if version.ZoneHealing.AppliesAt(max(c.config.Cluster.ProtocolVersion, c.machine.catalog.ProtocolVersion)) {
-		observation.Zones = p.zones
-	}
-	if version.RoundTrips.AppliesAt(max(c.config.Cluster.ProtocolVersion, c.machine.catalog.ProtocolVersion)) {
-		p.distances.PreferredZone, observation.Distances = c.config.Cluster.PreferredZone, &p.distances
-	}
+	p.distances.PreferredZone = c.config.Cluster.PreferredZone
 	for index := range next.Groups {
 		if report, found := p.groups[index]; found && p.tickCount-report.tick <= silentTicks {
 			report.IsSettled = c.isSettled(report)

@@ -102,14 +102,6 @@ func TestUnattributedAnswerLeavesTheOutcomeUnknown(t *testing.T) {
 	}
 }
 
-func TestProtocolOneLogsNoResponseBody(t *testing.T) {
-	c, p := newLedPartition(t, nil)
-	p.isProtocolOne = true
-	p.addIntents(1)
-	c.drainAndVerify(time.Second)
-	require.Empty(t, p.lastResult.ResponseBody)
-}
-
 func TestLookupAnswersUseTheConfiguredField(t *testing.T) {
 	outcome := &config.GatewayOutcome{Field: "state", Applied: []string{"paid"}, NotFound: []string{"none"}}
 	for _, test := range []struct {

@@ -51,10 +51,6 @@ type Outbox interface {
 	// ProposeReservation commits, unless leadership ends, that intents up to
 	// sequence may be sent. It tells later leaders which intents to look up.
 	ProposeReservation(gateway string, sequence uint64)
-	// HasKeyScopes reports whether the log may hold scope changes and response bodies. It never returns to false.
-	HasKeyScopes() bool
-	// HasLoggedSettings reports whether a scope change records the key retention and the request timeout. It never returns to false.
-	HasLoggedSettings() bool
 	// ProposeScopeChange commits change, unless leadership ends.
 	ProposeScopeChange(change *wire.ScopeChange)
 	// ListDuePayments returns the first maxCount tracked payments that are due at unixNanos. A due key changes

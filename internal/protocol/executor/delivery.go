@@ -215,9 +215,7 @@ func (w *window) resolveDelivery(d *delivery, result *verdict) {
 		Gateway: w.limiter.gateway.Name, Sequence: d.sequence, Key: d.key, Outcome: result.outcome,
 		Detail:        limitDetail(result.detail),
 		ReviewReasons: result.reviewReasons.ListReasons(),
-	}
-	if w.executor.outbox.HasKeyScopes() {
-		resolved.ResponseBody = result.body
+		ResponseBody:  result.body,
 	}
 	w.executor.addResult(resolved)
 }

@@ -62,7 +62,6 @@ func newTestCluster(t testing.TB, seed uint64, nodeCount int, configure func(*co
 	gateway := config.Gateway{
 		Name: gatewayName, URL: "payouts", LookupURL: "payouts", KeyRetention: config.Duration(24 * time.Hour),
 		RequestTimeout: config.Duration(5 * time.Second), RequestsPerSecond: 1000, MaxConcurrency: 500,
-		FirstProtocolScope: simgateway.DefaultScope,
 	}
 	if configure != nil {
 		configure(&gateway)
@@ -258,7 +257,6 @@ type testPartition struct {
 	replacedSequence  uint64
 	scannedCount      int
 	encodedLargeCount int
-	isProtocolOne     bool
 	// getEntity, if set, names the entity of each intent.
 	getEntity func(sequence uint64) string
 	// lastResult is the newest committed one.
@@ -355,8 +353,6 @@ func (l *testLeader) GetStableOutbox(string) *wire.OutboxState {
 
 func (l *testLeader) IsCongested() bool { return l.partition.isCongested }
 
-func (l *testLeader) HasLoggedSettings() bool { return !l.view.isProtocolOne }
-
 func (l *testLeader) ScanPendingIntents(_ string, firstSequence uint64, visit func(*wire.Intent) bool) {
 	for sequence := firstSequence; sequence <= l.view.state.LastSequence; sequence++ {
 		if l.view.outcomes[sequence-1] != pending {
@@ -410,11 +406,8 @@ func (l *testLeader) ProposeReservation(_ string, sequence uint64) {
 	})
 }
 
-func (l *testLeader) HasKeyScopes() bool { return !l.view.isProtocolOne }
-
 func (l *testLeader) ProposeScopeChange(change *wire.ScopeChange) {
 	l.proposeChange(func(p *testPartition) {
-		require.False(p.cluster.t, p.isProtocolOne, "protocol 1 has no scope changes")
 		p.state.KeyRetentionNanos, p.state.RequestTimeoutNanos = change.KeyRetentionNanos, change.RequestTimeoutNanos
 		p.state.SettingsChangedUnixNanos++
 		if p.state.KeyScope > wire.ScopeUnused && p.state.KeyScope != change.KeyScope {

@@ -17,9 +17,6 @@ type CallError struct {
 // GetLastError returns the newest failed call of this executor to gateway, or the zero value.
 func (e *Executor) GetLastError(gateway string) CallError {
 	if w := e.windows[gateway]; w != nil {
-		if w.scopes.isWaitingForUpgrade(e.outbox) {
-			return CallError{UnixNanos: e.loop.GetUnixNanos(), Text: firstScopeError}
-		}
 		if !e.hasArchiveLease() {
 			return CallError{UnixNanos: e.loop.GetUnixNanos(), Text: archiveLeaseError}
 		}

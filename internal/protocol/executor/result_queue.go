@@ -32,10 +32,7 @@ func (q *resultQueue) flushResults(outbox Outbox, now time.Duration) {
 	slices.SortFunc(results, func(a, b *wire.EffectResult) int {
 		return cmp.Or(cmp.Compare(a.Gateway, b.Gateway), cmp.Compare(a.Sequence, b.Sequence))
 	})
-	// Under protocol 1, a change of leader may move each intent without a committed result to review.
-	if q.results = make([]*wire.EffectResult, 0, len(results)); outbox.HasKeyScopes() {
-		q.nextFlushTime = now - now%resultInterval + resultInterval
-	}
+	q.results, q.nextFlushTime = make([]*wire.EffectResult, 0, len(results)), now-now%resultInterval+resultInterval
 	outbox.ProposeResults(results)
 }
 

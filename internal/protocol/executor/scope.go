@@ -5,17 +5,13 @@ package executor
 // only in the scope that its log records, and a change of that record names the intents that may have been
 // sent before it. Such a foreign intent is never sent: a look-up finds it, or it needs review.
 //
-// Protocol 1 records no scope, and a leader of the first release repeats any intent in its own. So under
-// protocol 1 there is no call outside config.Gateway.FirstProtocolScope, and all of its sends had that scope.
+// Protocol 1 has recorded no scope, so each intent that it may have sent is foreign.
 
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/policy"
 )
-
-const firstScopeError = "nothing is sent until \"quorate cluster finalize-upgrade\": " +
-	"this node's config may have another URL or credential than before the upgrade"
 
 // scopeTracker knows in which scope each intent of an outbox may have been sent.
 type scopeTracker struct {
@@ -45,7 +41,7 @@ func (t *scopeTracker) inheritIntents(state *wire.OutboxState, reservedSequence 
 		t.sentSequence = t.inheritedSequence
 	}
 	t.foreignSequence = t.sentSequence
-	if state.KeyScope == t.initial || state.KeyScope == wire.ScopeUnrecorded && t.gateway.FirstProtocolScope == t.initial {
+	if state.KeyScope == t.initial {
 		t.foreignSequence = state.ForeignSequence
 	}
 	t.inheritedForeignSequence = t.foreignSequence
@@ -64,18 +60,12 @@ func (t *scopeTracker) recordScope(outbox Outbox, state *wire.OutboxState, scope
 	if scope != t.current {
 		t.current, t.foreignSequence = scope, t.sentSequence
 	}
-	if t.isWaitingForUpgrade(outbox) {
-		return false
-	}
 	if t.proposed != nil && isChangeLogged(t.proposed, state) {
 		t.proposed = nil
 	}
-	required := wire.ScopeChange{KeyScope: scope}
-	if outbox.HasLoggedSettings() {
-		required.KeyRetentionNanos, required.RequestTimeoutNanos = int64(t.gateway.KeyRetention), int64(t.gateway.RequestTimeout)
-	}
+	required := wire.ScopeChange{KeyScope: scope, KeyRetentionNanos: int64(t.gateway.KeyRetention), RequestTimeoutNanos: int64(t.gateway.RequestTimeout)}
 	// No send may follow the proposal of a change before it commits, since its foreign sequence would omit that send.
-	if t.proposed == nil && !isChangeLogged(&required, state) && outbox.HasKeyScopes() {
+	if t.proposed == nil && !isChangeLogged(&required, state) {
 		t.proposed = &wire.ScopeChange{
 			Gateway: t.gateway.Name, KeyScope: t.selectNextScope(state), ForeignSequence: t.foreignSequence,
 			KeyRetentionNanos: required.KeyRetentionNanos, RequestTimeoutNanos: required.RequestTimeoutNanos,
@@ -90,17 +80,13 @@ func isChangeLogged(change *wire.ScopeChange, state *wire.OutboxState) bool {
 		change.KeyRetentionNanos == state.KeyRetentionNanos && change.RequestTimeoutNanos == state.RequestTimeoutNanos
 }
 
-// selectNextScope returns the scope to log. After a loss under protocol 1, that protocol's
-// scope precedes a different current one, so that the log shows a change during reconciliation.
+// selectNextScope returns the scope to log. After a loss under protocol 1, an unknown
+// scope precedes the current one, so that the log shows a change during reconciliation.
 func (t *scopeTracker) selectNextScope(state *wire.OutboxState) uint64 {
 	if state.KeyScope != wire.ScopeUnrecorded || state.ReconcileSinceUnixNanos == 0 {
 		return t.current
 	}
-	return max(t.gateway.FirstProtocolScope, wire.ScopeUnknown)
-}
-
-func (t *scopeTracker) isWaitingForUpgrade(outbox Outbox) bool {
-	return t.current != t.gateway.FirstProtocolScope && !outbox.HasKeyScopes()
+	return wire.ScopeUnknown
 }
 
 func (t *scopeTracker) recordSend(sequence uint64) { t.sentSequence = max(t.sentSequence, sequence) }

@@ -47,12 +47,6 @@ func TestIntentSentUnderAnotherCredentialNeedsReview(t *testing.T) {
 			p.state.KeyScope, c.nodes[1].credentialIndex = wire.ScopeUnrecorded, 1
 			replaceLeader(p, c.nodes[1])
 		},
-		"still under protocol 1": func(c *testCluster, p *testPartition) {
-			p.state.KeyScope, p.isProtocolOne, c.nodes[1].credentialIndex = wire.ScopeUnrecorded, true, 1
-			replaceLeader(p, c.nodes[1])
-			c.RunFor(time.Minute)
-			p.isProtocolOne = false
-		},
 	} {
 		for variant, configure := range lookupVariants {
 			t.Run(name+", "+variant, func(t *testing.T) {
@@ -111,28 +105,15 @@ func TestIntentThatCannotHaveBeenAppliedIsSentUnderTheNewCredential(t *testing.T
 	}
 }
 
-func TestIntentsOfProtocolOneAreSentInItsScope(t *testing.T) {
-	for _, isProtocolOne := range []bool{true, false} {
-		c, p := newLedPartition(t, nil)
-		loseReplies(c, p, 3)
-		p.state.KeyScope, p.isProtocolOne = wire.ScopeUnrecorded, isProtocolOne
-		p.deposeLeader().stopExecutor()
-		p.addIntents(3)
-		p.electLeader(c.nodes[1])
-		c.drainAndVerify(time.Minute)
-		require.Equal(t, 6, p.countOutcomes(applied))
-	}
-}
-
-// A successor of the first release would repeat any such send in its own scope.
-func TestProtocolOneSendsNothingOutsideItsScope(t *testing.T) {
+func TestLookupSettlesAnIntentThatProtocolOneHasPaid(t *testing.T) {
 	c, p := newLedPartition(t, nil)
-	p.state.KeyScope, p.isProtocolOne, c.nodes[1].credentialIndex = wire.ScopeUnrecorded, true, 1
+	loseReplies(c, p, 3)
+	p.state.KeyScope = wire.ScopeUnrecorded
+	c.interceptCall = func(call executor.Call) *executor.Reply {
+		require.True(t, call.IsLookup, "an intent of protocol 1 is never sent again")
+		return nil
+	}
 	replaceLeader(p, c.nodes[1])
-	p.addIntents(3)
-	c.RunFor(time.Minute)
-	require.Zero(t, c.callCount)
-	p.isProtocolOne = false
 	c.drainAndVerify(time.Minute)
 	require.Equal(t, 3, p.countOutcomes(applied))
 }

@@ -50,7 +50,7 @@ func newHeldPartition() *heldPartition {
 			RequestTimeout: config.Duration(testRequestTimeout),
 		},
 	}
-	p.hold = &wire.PaymentHold{IsReleasable: true, StatementSinceUnixNanos: p.GetUnixNanos(), StatementUntilUnixNanos: p.GetUnixNanos()}
+	p.hold = &wire.PaymentHold{StatementSinceUnixNanos: p.GetUnixNanos(), StatementUntilUnixNanos: p.GetUnixNanos()}
 	return p
 }
 

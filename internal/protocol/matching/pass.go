@@ -161,9 +161,6 @@ func (p *pass) addStatus(partition int, status *wire.PartitionStatus) error {
 		p.expiredKeyUnixNanos = max(p.expiredKeyUnixNanos, expiry.ExpiredKeyUnixNanos)
 	}
 	for _, outbox := range status.Outboxes {
-		if outbox.Hold != nil && !outbox.Hold.IsReleasable {
-			return RefusalError("the hold can end only after 'quorate cluster finalize-upgrade'")
-		}
 		p.addCauses(outbox.Hold.GetCauses()...)
 		if outbox.Gateway == p.gateway.Name {
 			p.holds[partition] = outbox.Hold
@@ -185,7 +182,7 @@ func hasOtherScope(gateway *config.Gateway, outbox *wire.OutboxState, scope uint
 	case outbox.Matching.GetManualHold().GetHasOtherScope() || gateway.LostScopes.HasOtherScope(scope, outbox.Hold.SinceUnixNanos):
 		return true
 	case outbox.KeyScope == wire.ScopeUnrecorded:
-		return outbox.LastSequence > 0 && gateway.FirstProtocolScope != scope
+		return outbox.LastSequence > 0
 	}
 	return outbox.KeyScope > wire.ScopeUnused &&
 		(outbox.KeyScope != scope || outbox.ScopeChangedUnixNanos >= outbox.Hold.SinceUnixNanos)

@@ -8,16 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
-
-func startThirdProtocolCluster(t *testing.T) *testCluster {
-	cluster := newClusterConfig()
-	cluster.ProtocolVersion = version.Third
-	return startConfiguredCluster(t, 1, cluster).deployModule()
-}
 
 // rebootAll runs the cluster for 10 s after a power loss, with every clock wrong by clockError.
 func (c *testCluster) rebootAll(clockError time.Duration) {
@@ -49,7 +42,7 @@ func (c *testCluster) loseCommand(clockError time.Duration) *wire.Request {
 
 // retryLostCommand corrects and confirms the clocks after loseCommand, and returns the code of a retry.
 func retryLostCommand(t *testing.T, clockError time.Duration) wire.Code {
-	c := startThirdProtocolCluster(t)
+	c := startConfiguredCluster(t, 1, newClusterConfig()).deployModule()
 	lost := c.loseCommand(clockError)
 	for _, m := range c.machines[1:] {
 		m.process.WallOffset = 0
@@ -65,7 +58,7 @@ func TestColdStartBeforeTheLogTimeRefusesALostCommand(t *testing.T) {
 }
 
 func TestFutureLogTimeOfOnePartitionDoesNotBlockAColdStart(t *testing.T) {
-	c := startThirdProtocolCluster(t)
+	c := startConfiguredCluster(t, 1, newClusterConfig()).deployModule()
 	leader := c.machines[1]
 	leader.process.WallOffset = time.Hour
 	require.NoError(t, leader.ConfirmClock())
@@ -86,7 +79,7 @@ func TestCorrectionOfSlowClocksRaisesTheFence(t *testing.T) {
 }
 
 func TestLimitSlowClocksThatAreNeverCorrectedAdmitASecondRun(t *testing.T) {
-	c := startThirdProtocolCluster(t)
+	c := startConfiguredCluster(t, 1, newClusterConfig()).deployModule()
 	lost := c.loseCommand(-time.Minute)
 	c.scheduler.RunFor(time.Minute)
 	code := c.machines[1].sendRequest(lost).Code
@@ -99,7 +92,7 @@ func TestLimitSlowClocksThatAreNeverCorrectedAdmitASecondRun(t *testing.T) {
 }
 
 func TestLimitCommonFastClockStaysInTheFence(t *testing.T) {
-	c := startThirdProtocolCluster(t)
+	c := startConfiguredCluster(t, 1, newClusterConfig()).deployModule()
 	c.rebootAll(8 * time.Hour)
 	c.rebootAll(0)
 	knownbug.ExpectLimit(t, "K4", func() error {

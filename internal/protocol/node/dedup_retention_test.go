@@ -14,7 +14,7 @@ import (
 )
 
 func TestLowerDedupRetentionAppliesOnlyOnceEveryNodeHasIt(t *testing.T) {
-	c := startThirdProtocolCluster(t)
+	c := startConfiguredCluster(t, 1, newClusterConfig()).deployModule()
 	command := c.newCommand()
 	c.machines[1].requireSuccess(command.CloneVT())
 	c.scheduler.RunFor(time.Minute)
@@ -34,7 +34,7 @@ func TestLowerDedupRetentionAppliesOnlyOnceEveryNodeHasIt(t *testing.T) {
 }
 
 func TestBackupOfANodeWithALowerDedupRetentionHasTheLongest(t *testing.T) {
-	c := startThirdProtocolCluster(t)
+	c := startConfiguredCluster(t, 1, newClusterConfig()).deployModule()
 	expected, lowered := c.config.DedupRetention, *c.config
 	lowered.DedupRetention = config.Duration(10 * time.Second)
 	c.config = &lowered

@@ -53,7 +53,7 @@ func (a archiveClient) ListTails(context.Context, ledger.End, *config.Cluster) (
 }
 
 func (c *archivedCluster) startWithArchive(t *testing.T, cluster *config.Cluster) {
-	cluster.ProtocolVersion = version.Fourth
+	cluster.ProtocolVersion = version.Supported.Newest
 	c.testCluster = &testCluster{t: t, scheduler: simloop.NewScheduler(1), config: cluster, hasRestartMarkers: c.keepsMarkers}
 	c.newArchive = func(m *machine) *checkpoint.Archive {
 		return &checkpoint.Archive{

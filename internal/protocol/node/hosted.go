@@ -45,7 +45,7 @@ func (n *Node) createGroup(entry *directory.Entry, isFounder bool) *directory.Ho
 	defer attachRecorder(hosted, applyLoop, state)
 	if entry.ID == group.ControlID {
 		application := control.New(control.Config{
-			Cluster: n.config.Cluster, Loop: applyLoop, Store: state, Replica: hosted.Replica,
+			Cluster: n.config.Cluster, Loop: applyLoop, Store: state, Replica: hosted.Replica, MinProtocolVersion: n.getMinProtocolVersion(),
 			VerifyArtifact: n.config.VerifyArtifact, VerifyLoop: n.config.Runtime.NewLoop("verify"),
 			Partitions: n.router, PublishCatalog: n.publishCatalog, Logger: n.config.Logger,
 			LoadSettleCount: n.config.LoadSettleCount, ReadTrustedClock: n.guard.ReadTrustedClock,

@@ -98,6 +98,9 @@ type Config struct {
 	ReadDiskUsage func() (dataBytes, freeBytes uint64)
 	// LoadSettleCount is that of control.Config.
 	LoadSettleCount int
+	// MinProtocolVersion, unless it is 0, replaces version.OldestServed. Only the simulator sets it, to write the log of an
+	// earlier protocol without faults. Below version.OldestServed a node keeps none of its promises.
+	MinProtocolVersion uint32
 	// OnEntry is that of partition.Config.
 	OnEntry func(*core.Machine, kv.Store)
 	// ObserveCommit is that of partition.Config, and GatewayTracer the Tracer of executor.DispatcherConfig.

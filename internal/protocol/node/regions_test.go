@@ -44,7 +44,7 @@ func getZone(id group.NodeID) string { return string(rune('a' + (id-1)%3)) }
 
 func newRegionConfig() *config.Cluster {
 	cluster := &config.Cluster{
-		ID: "test", ProtocolVersion: version.Fourth, DedupRetention: config.Duration(time.Hour),
+		ID: "test", ProtocolVersion: version.Supported.Newest, DedupRetention: config.Duration(time.Hour),
 		Placement: placement.Table{RootPartitionCount: regionPartitionCount, NamedGroups: map[string]group.ID{"home": 0, "other": 1}},
 	}
 	for id := group.NodeID(1); id <= 9; id++ {
@@ -173,12 +173,6 @@ func TestLeadersLeaveASlowRegionEvenIfItIsPreferred(t *testing.T) {
 	c.faultyZone, c.addedLinkDelay = "", 0
 	c.scheduler.RunFor(20 * time.Second)
 	require.Equal(t, []string{"c"}, c.listLeaderZones())
-}
-
-func TestNoZoneIsRankedBelowProtocol4(t *testing.T) {
-	t.Parallel()
-	c := startRegionCluster(t, 1, func(cluster *config.Cluster) { cluster.ProtocolVersion = version.Third })
-	require.Equal(t, []string{"a", "b", "c"}, c.listLeaderZones())
 }
 
 func TestSessionReadIsForwardedWithinItsRegion(t *testing.T) {

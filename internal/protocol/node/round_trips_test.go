@@ -73,11 +73,5 @@ func countRoundTrips(t *testing.T, protocolVersion uint32) map[string]float64 {
 }
 
 func TestClaimTakesOneRoundTripAndThreeAcrossPartitions(t *testing.T) {
-	require.Equal(t, map[string]float64{"single": 1, "cross": 3, "read": 1}, countRoundTrips(t, version.Fourth))
-}
-
-func TestHomeLogsTheOutcomeBeforeItAnswersBelowProtocol4(t *testing.T) {
-	for _, protocolVersion := range []uint32{version.First, version.Second, version.Third} {
-		require.Equal(t, map[string]float64{"single": 1, "cross": 4, "read": 1}, countRoundTrips(t, protocolVersion))
-	}
+	require.Equal(t, map[string]float64{"single": 1, "cross": 3, "read": 1}, countRoundTrips(t, version.Supported.Newest))
 }

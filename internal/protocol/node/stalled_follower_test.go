@@ -63,7 +63,7 @@ func TestStrongReadOfAnUncommittedEntryTakesOneRoundTrip(t *testing.T) {
 func TestReadWithoutFurtherEntriesDoesNotWaitForAStalledFollower(t *testing.T) {
 	t.Parallel()
 	const heartbeatInterval = 100 * time.Millisecond
-	c := startTwoPartitionCluster(t, version.Fourth, time.Hour)
+	c := startTwoPartitionCluster(t, version.Supported.Newest, time.Hour)
 	sendCommand := func() {
 		request := c.newCommand()
 		request.GetCommand().Handler = "single"

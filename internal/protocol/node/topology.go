@@ -9,7 +9,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
@@ -55,7 +54,7 @@ func (n *Node) getVoteRules(entry *directory.Entry) membership.VoteRules {
 
 // readDiskUsage implements report.Reporter.ReadDiskUsage.
 func (n *Node) readDiskUsage() (dataBytes, freeBytes uint64) {
-	if n.config.ReadDiskUsage == nil || !version.ZoneHealing.AppliesAt(n.GetProtocolVersion()) {
+	if n.config.ReadDiskUsage == nil {
 		return 0, 0
 	}
 	return n.config.ReadDiskUsage()

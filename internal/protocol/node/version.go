@@ -1,21 +1,33 @@
 package node
 
-import "github.com/nivara-health/quorate/internal/library/version"
+import (
+	"cmp"
 
-// GetProtocolVersion returns the cluster's protocol version, as far as this node knows.
+	"github.com/nivara-health/quorate/internal/library/version"
+)
+
+// GetProtocolVersion returns the protocol version that this node proposes: the cluster's, as far as it knows, but at least version.OldestServed.
 func (n *Node) GetProtocolVersion() uint32 {
-	active := max(n.config.Cluster.ProtocolVersion, version.First)
-	if current := n.GetCatalog(); current != nil {
-		active = max(active, current.GetWireCatalog().GetProtocolVersion())
-	}
-	return active
+	return max(n.GetRecordedProtocolVersion(), n.getMinProtocolVersion())
 }
 
-// upgradeStorageFormat waits for the protocol version that ends the rollback to an earlier release.
+// GetRecordedProtocolVersion returns the version of the config or the catalog. It is below version.OldestServed
+// on the data of an earlier release, until the control group has raised it.
+func (n *Node) GetRecordedProtocolVersion() uint32 {
+	recorded := n.config.Cluster.ProtocolVersion
+	if current := n.GetCatalog(); current != nil {
+		recorded = max(recorded, current.GetWireCatalog().GetProtocolVersion())
+	}
+	return recorded
+}
+
+func (n *Node) getMinProtocolVersion() uint32 {
+	return cmp.Or(n.config.MinProtocolVersion, version.OldestServed)
+}
+
+// upgradeStorageFormat waits for the record of the protocol version that ends the rollback to an earlier release.
 func (n *Node) upgradeStorageFormat() {
-	if active := n.GetProtocolVersion(); version.StagedLogEntries.AppliesAt(active) {
+	if version.StagedLogEntries.AppliesAt(n.GetRecordedProtocolVersion()) {
 		n.config.Store.EnableStagedEntries()
-	} else if version.SegmentFiles.AppliesAt(active) {
-		n.config.Store.UpgradeFormat()
 	}
 }

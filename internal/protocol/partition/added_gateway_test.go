@@ -36,10 +36,10 @@ func TestGatewayThatIsAddedAfterAReconciliationDoesNotInheritIt(t *testing.T) {
 
 func TestRestoredClusterDoesNotKnowTheGatewaysOfItsLostHistory(t *testing.T) {
 	restored := &config.Cluster{IsRestored: true, Gateways: []config.Gateway{{Name: "bank"}}}
-	require.Empty(t, listKnownGateways(restored, nil, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION}, version.Fifth))
+	require.Empty(t, listKnownGateways(restored, nil, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION}))
 	release := &wire.MatchingStep{Step: &wire.MatchingStep_Release{Release: &wire.HoldRelease{}}}
-	require.Empty(t, listKnownGateways(restored, nil, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: release}, version.Fifth))
-	require.Equal(t, []string{"bank"}, listKnownGateways(restored, nil, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESUME}, version.Fifth),
+	require.Empty(t, listKnownGateways(restored, nil, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: release}))
+	require.Equal(t, []string{"bank"}, listKnownGateways(restored, nil, &wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_RESUME}),
 		"a resume needs only the present ones")
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/feed"
 	"github.com/nivara-health/quorate/internal/library/session"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // forkLog deposes a leader that has uncommitted entries. It returns a
@@ -116,8 +115,8 @@ func TestLosslessColdStartsKeepTheSessionsAndCursorsOfEveryTerm(t *testing.T) {
 	}
 }
 
-func TestTokensHaveATermOnceTheStateHasProtocol3(t *testing.T) {
-	c := newTestClusterAtVersion(t, 1, 1, 3, version.Second)
+func TestTokensOfEachTermOutliveAColdStartThatLosesNothing(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
 	g := c.groups[0]
 	var tokens [][]byte
 	getNextTerm := func() uint32 {
@@ -127,16 +126,13 @@ func TestTokensHaveATermOnceTheStateHasProtocol3(t *testing.T) {
 		term, _ := session.UnpackIndex(vector[0].Index)
 		return term
 	}
-	require.Zero(t, getNextTerm())
-	c.protocolVersion = version.Third
 	firstTerm := getNextTerm()
 	require.NotZero(t, firstTerm)
-	c.protocolVersion = version.Second // The next leader has not heard of the upgrade.
 	g.elect(2, true)
 	require.Equal(t, firstTerm+1, getNextTerm())
 
 	g.restartInEpoch(2)
 	for _, token := range tokens {
-		c.requireResult("3", c.call(newSessionQuery(token, "get:a/1:a", "a/1")))
+		c.requireResult("2", c.call(newSessionQuery(token, "get:a/1:a", "a/1")))
 	}
 }

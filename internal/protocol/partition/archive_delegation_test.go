@@ -66,7 +66,7 @@ func TestFollowerWritesTheSegmentsOfItsLeaderFromProtocol4(t *testing.T) {
 
 func TestLeaderWritesWhatItsFollowerDoesNotAndThenAsksAnother(t *testing.T) {
 	for _, isSilent := range []bool{false, true} {
-		c, archives := newDelegatingCluster(t, version.Fourth)
+		c, archives := newDelegatingCluster(t, version.Supported.Newest)
 		archives[1].isFailing, archives[1].isSilent = true, isSilent
 		c.commitCommand("emit:a/1:first", "a/1")
 		c.requireCallCount(1)
@@ -83,7 +83,7 @@ func TestLeaderWritesWhatItsFollowerDoesNotAndThenAsksAnother(t *testing.T) {
 }
 
 func TestNothingIsSentWhileNeitherLeaderNorFollowerCanWrite(t *testing.T) {
-	c, archives := newDelegatingCluster(t, version.Fourth)
+	c, archives := newDelegatingCluster(t, version.Supported.Newest)
 	archives[0].isFailing, archives[1].isFailing = true, true
 	c.commitCommand("emit:a/1:claim", "a/1")
 	c.requireCallCount(0)
@@ -93,7 +93,7 @@ func TestNothingIsSentWhileNeitherLeaderNorFollowerCanWrite(t *testing.T) {
 }
 
 func TestLeaderWritesAnUrgentSegmentItself(t *testing.T) {
-	c, archives := newDelegatingCluster(t, version.Fourth)
+	c, archives := newDelegatingCluster(t, version.Supported.Newest)
 	leader := c.group.getLeader()
 	leader.archiving.Archiver.RequestSegment(leader.machine.Summarize().Position.Index + 1)
 	c.commitCommand("add:a/1:a", "a/1")
@@ -102,7 +102,7 @@ func TestLeaderWritesAnUrgentSegmentItself(t *testing.T) {
 }
 
 func TestLeaderAsksNoFollowerThatIsBehind(t *testing.T) {
-	c, archives := newDelegatingCluster(t, version.Fourth)
+	c, archives := newDelegatingCluster(t, version.Supported.Newest)
 	leader := c.group.getLeader()
 	status := leader.status
 	status.CurrentNodes = []group.NodeID{1, 3}

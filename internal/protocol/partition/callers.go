@@ -8,10 +8,7 @@ import (
 	"hash/maphash"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/core/runner"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
-	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // callerSeed changes the slots of a callerIndex, but no number.
@@ -21,8 +18,8 @@ var callerSeed = maphash.MakeSeed()
 type callerIndex [2 * flow.MaxEntryItems]uint16
 
 // internCaller returns Item.caller_number for a request of entry.
-func (x *callerIndex) internCaller(entry *corepb.Entry, caller []byte, protocolVersion uint32) uint32 {
-	if len(caller) == 0 || !version.Callers.AppliesAt(protocolVersion) {
+func (x *callerIndex) internCaller(entry *corepb.Entry, caller []byte) uint32 {
+	if len(caller) == 0 {
 		return 0
 	}
 	slot := maphash.Bytes(callerSeed, caller) % uint64(len(x))
@@ -34,13 +31,4 @@ func (x *callerIndex) internCaller(entry *corepb.Entry, caller []byte, protocolV
 	entry.Callers = append(entry.Callers, caller)
 	x[slot] = uint16(len(entry.Callers))
 	return uint32(x[slot])
-}
-
-// refuseEarlyTenant reports whether it has refused r, which an entry of entryVersion would log without its tenant.
-func (l *leader) refuseEarlyTenant(r *request.Request, entryVersion uint32) bool {
-	refusal := runner.RefuseEarlyTenant(r.Caller, entryVersion)
-	if refusal != nil {
-		l.requests.Refuse(r, refusal.Code, "%s", refusal.Message)
-	}
-	return refusal != nil
 }

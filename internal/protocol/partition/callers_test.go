@@ -8,7 +8,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 )
 
@@ -17,11 +16,10 @@ func TestEntryHoldsEachCallerOnce(t *testing.T) {
 		entry, index := &corepb.Entry{}, callerIndex{}
 		for itemIndex := range flow.MaxEntryItems {
 			caller := wire.NewCaller("clinic", fmt.Sprint("P", itemIndex%callerCount), []string{"submit"})
-			require.Zero(t, index.internCaller(entry, caller, version.Third))
-			require.EqualValues(t, 1+itemIndex%callerCount, index.internCaller(entry, caller, version.Fourth))
+			require.EqualValues(t, 1+itemIndex%callerCount, index.internCaller(entry, caller))
 			require.EqualValues(t, caller, entry.Callers[itemIndex%callerCount])
 		}
 		require.Len(t, entry.Callers, callerCount)
-		require.Zero(t, index.internCaller(entry, nil, version.Fourth))
+		require.Zero(t, index.internCaller(entry, nil))
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/kv/kvtest"
+	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
@@ -139,7 +140,7 @@ func newTestClusterAtVersion(t *testing.T, seed uint64, partitionCount, nodeCoun
 		DedupRetention: config.Duration(time.Minute),
 		Gateways: []config.Gateway{{
 			Name: coretest.Gateway, KeyRetention: config.Duration(time.Hour), RequestTimeout: config.Duration(time.Second),
-			RequestsPerSecond: 1000, MaxConcurrency: 64, FirstProtocolScope: simgateway.DefaultScope,
+			RequestsPerSecond: 1000, MaxConcurrency: 64,
 		}},
 	}
 	for _, name := range addedGateways {
@@ -155,7 +156,7 @@ func newTestClusterAtVersion(t *testing.T, seed uint64, partitionCount, nodeCoun
 	for range partitionCount {
 		c.groups = append(c.groups, &testGroup{
 			cluster: c, status: group.Status{Voters: voters, CaughtUp: true}, commitInterval: time.Millisecond,
-			executesOnAppend: protocolVersion >= version.Second,
+			executesOnAppend: true,
 		})
 	}
 	c.keys = audittest.NewKeys("test")
@@ -186,7 +187,10 @@ func (c *testCluster) startNode(node group.NodeID) {
 		replica.Partition = New(Config{
 			ID: group.ID(id), NodeID: node, Cluster: c.config, Loop: process.NewLoop("apply"), Store: replica.store, CommittedStore: &replica.committedStore, Replica: replica,
 			Signer:  c.keys.GetSigner(node),
-			Network: testNetwork{c, node}, Loader: replicaLoader{replica: replica}, NewExecutor: dispatcher.NewExecutor, Logger: logger,
+			Network: testNetwork{c, node}, Loader: replicaLoader{replica: replica}, Logger: logger,
+			NewExecutor: func(applyLoop loop.Loop, outbox executor.Outbox) *executor.Executor {
+				return dispatcher.NewExecutor(applyLoop, simgateway.AllowEarlierProtocols(outbox, func() uint32 { return c.protocolVersion }))
+			},
 			Frontier: c.frontier, ListReplicas: func(id group.ID) []group.NodeID { return c.groups[id].status.Voters },
 			ReadLog: replica.readLog, NewScratchStore: func() kv.Store { return replica.store.Clone() },
 			ReadTrustedClock:   func() (int64, bool) { return c.GetUnixNanos(), !c.isClockUntrusted },

@@ -5,22 +5,18 @@ package partition
 import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/session"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
 // getEntryTerm returns Entry.term for a new entry.
 func (l *leader) getEntryTerm() uint32 {
-	if !l.view.HasRule(version.EntryPositions) {
-		return 0
-	}
 	firstTerm := l.machine.GetLineage().GetEpoch() << group.EpochShift
 	return uint32((l.term - firstTerm) % session.TermCount)
 }
 
 // getItemSessionToken returns Item.session_token for r.
 func (l *leader) getItemSessionToken(r *request.Request) []byte {
-	if len(r.Session) == 0 || !l.view.HasRule(version.EntryPositions) {
+	if len(r.Session) == 0 {
 		return nil
 	}
 	if r.GetQuery() != nil {
@@ -42,7 +38,7 @@ func (l *leader) getItemSessionToken(r *request.Request) []byte {
 // getEntryCreationTime returns Entry.created_unix_nanos for a new entry.
 func (l *leader) getEntryCreationTime() int64 {
 	createdAt := l.config.Cluster.CreatedAt
-	if l.machine.GetLogUnixNanos() != 0 || createdAt.IsZero() || !l.view.HasRule(version.EntryPositions) {
+	if l.machine.GetLogUnixNanos() != 0 || createdAt.IsZero() {
 		return 0
 	}
 	return createdAt.UnixNano()

@@ -13,7 +13,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/feed"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/changefeed"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
@@ -138,13 +137,6 @@ func TestDisablingTheFeedInvalidatesItsCursors(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_NOT_FOUND, g.getLeader().call(newFeedRead(start, 0)).Code)
 	require.Empty(t, g.readFeed(g.enableFeed()))
 	require.Equal(t, wire.Code_CODE_CURSOR_LOST, g.getLeader().call(newFeedRead(start, 0)).Code)
-}
-
-func TestFeedIsRefusedUnderProtocol1(t *testing.T) {
-	g := newTestClusterAtVersion(t, 1, 1, 3, version.First).groups[0]
-	require.Contains(t, g.locateFeed(false).Message, "protocol version 2")
-	require.Contains(t, g.getLeader().beginExport().Message, "protocol version 2")
-	require.Equal(t, wire.Code_CODE_NOT_FOUND, g.runFeedAction(wire.EffectAction_EFFECT_ACTION_ENABLE_FEED).Code)
 }
 
 func TestCorruptChangeBlockRebuildsTheReplica(t *testing.T) {

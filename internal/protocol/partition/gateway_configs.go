@@ -10,10 +10,9 @@ import (
 // gatewayConfigRecord makes the leader propose the node's gateways if the log has others. A config changes only
 // with a restart, and even an idle leader begins its term with an entry, for a scrub step.
 type gatewayConfigRecord struct {
-	gateways []config.Gateway
-	logged   []byte
-	// comparedVersion is the protocol version under which gateways are encoded as logged, or 0.
-	comparedVersion uint32
+	gateways   []config.Gateway
+	logged     []byte
+	isCompared bool
 }
 
 func newGatewayConfigRecord(machine *core.Machine, gateways []config.Gateway) gatewayConfigRecord {
@@ -21,14 +20,14 @@ func newGatewayConfigRecord(machine *core.Machine, gateways []config.Gateway) ga
 	return gatewayConfigRecord{gateways: gateways, logged: bytes.Clone(logged)}
 }
 
-// takeUnlogged returns Entry.GatewayConfigs for the next entry, which has protocolVersion.
-func (r *gatewayConfigRecord) takeUnlogged(protocolVersion uint32) (configs []byte) {
-	if !core.LogsGatewaySettings(protocolVersion) || r.comparedVersion == protocolVersion {
+// takeUnlogged returns Entry.GatewayConfigs for the next entry.
+func (r *gatewayConfigRecord) takeUnlogged() []byte {
+	if r.isCompared {
 		return nil
 	}
-	previous := r.logged
-	if r.logged, r.comparedVersion = config.EncodeGateways(r.gateways, protocolVersion), protocolVersion; bytes.Equal(r.logged, previous) {
-		return nil
+	r.isCompared = true
+	if encoded := config.EncodeGateways(r.gateways); !bytes.Equal(encoded, r.logged) {
+		return encoded
 	}
-	return r.logged
+	return nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
@@ -64,16 +63,6 @@ func TestSettlementOfAnUntrackedPaymentContradictsItsDecline(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_OK, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, listed))
 	require.Equal(t, wire.Code_CODE_TOO_OLD, c.sendEvent(listed.Key, eventApplied))
 	require.Equal(t, wire.Code_CODE_TOO_OLD, c.sendEvent(listed.Key, eventAccepted))
-}
-
-func TestLeaderChecksEventsBelowProtocolFive(t *testing.T) {
-	c := achCluster{matchedCluster{attachArchive(t, newTestClusterAtVersion(t, 1, 1, 1, version.Fourth))}}.deployTracking(time.Hour)
-	stale := c.emitReviewedPayment()
-	require.Equal(t, wire.Code_CODE_OK, c.sendEvent(stale.Key, eventAccepted))
-	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, stale))
-	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESEND, c.listParkedIntents()[0]))
-	require.Equal(t, wire.Code_CODE_OK, c.resolveListed(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, c.listParkedIntents()[0]))
-	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.escalateReturn("other"))
 }
 
 func TestLostAcceptanceIsReported(t *testing.T) {

@@ -3,14 +3,13 @@ package partition
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // listKnownGateways returns corepb.Item.KnownGateways for operation, which may be nil, as may listOthers.
-func listKnownGateways(cluster *config.Cluster, listOthers func() []string, operation *wire.EffectOperation, protocolVersion uint32) (names []string) {
-	isResume := operation.GetAction() == wire.EffectAction_EFFECT_ACTION_RESUME && version.LaterGatewayPauses.AppliesAt(protocolVersion)
+func listKnownGateways(cluster *config.Cluster, listOthers func() []string, operation *wire.EffectOperation) (names []string) {
+	isResume := operation.GetAction() == wire.EffectAction_EFFECT_ACTION_RESUME
 	// The config of a restored cluster is that of its backup, so its lost history may have had others.
-	if !isResume && (cluster.IsRestored || !canEndReconciliation(operation, protocolVersion)) {
+	if !isResume && (cluster.IsRestored || !canEndReconciliation(operation)) {
 		return nil
 	}
 	for index := range cluster.Gateways {
@@ -22,7 +21,6 @@ func listKnownGateways(cluster *config.Cluster, listOthers func() []string, oper
 	return names
 }
 
-func canEndReconciliation(operation *wire.EffectOperation, protocolVersion uint32) bool {
-	return operation.GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && version.LeaderObservations.AppliesAt(protocolVersion) ||
-		operation.GetMatching().GetRelease() != nil && version.ReleaseLimitsReconciliation.AppliesAt(protocolVersion)
+func canEndReconciliation(operation *wire.EffectOperation) bool {
+	return operation.GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION || operation.GetMatching().GetRelease() != nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/dedup"
 	"github.com/nivara-health/quorate/internal/library/catalog"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/archiving"
 	"github.com/nivara-health/quorate/internal/protocol/partition/auditread"
 	"github.com/nivara-health/quorate/internal/protocol/partition/backgroundstep"
@@ -241,30 +240,24 @@ func (l *leader) proposeEntry() bool {
 	}
 	entry.ElapsedNanos, l.lastStampTime = int64(now-l.lastStampTime), now
 
-	entry.GatewayConfigs = l.gatewayConfigs.takeUnlogged(entry.Version)
-	if version.LeaderObservations.AppliesAt(entry.Version) {
-		entry.IsArchiveBacklogFull = l.view.IsArchiveBacklogFull()
-		entry.CorrectedEpochUnixNanos = l.epochClock.GetCorrectedEpochTime()
-		entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.outcomes.ListAwaitedEntities()
-	}
-
-	if version.RoundTrips.AppliesAt(entry.Version) {
-		entry.RoundTripMillis = uint32(l.view.GetFarthestRoundTrip().Milliseconds())
-	}
-
+	entry.GatewayConfigs = l.gatewayConfigs.takeUnlogged()
+	entry.IsArchiveBacklogFull = l.view.IsArchiveBacklogFull()
+	entry.CorrectedEpochUnixNanos = l.epochClock.GetCorrectedEpochTime()
+	entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.outcomes.ListAwaitedEntities()
+	entry.RoundTripMillis = uint32(l.view.GetFarthestRoundTrip().Milliseconds())
 	entry.MayVisitRows = l.mayVisitRows()
 
 	byteCount := l.takeInternalItems(entry)
 
 	proposed := &outcome.Proposal{Term: l.term, ProposeTime: now, Reads: l.reads}
 	l.reads = nil
-	callers, protocolVersion := callerIndex{}, max(entry.Version, l.machine.GetProtocolVersion())
+	var callers callerIndex
 	for len(proposed.Requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
 		r, isFound := l.requests.Flow.Dequeue()
 		if !isFound {
 			break
 		}
-		if l.outcomes.RefuseLostSession(r) || l.refuseEarlyTenant(r, protocolVersion) || l.readiness.Versions.RefuseCommand(r) {
+		if l.outcomes.RefuseLostSession(r) || l.readiness.Versions.RefuseCommand(r) {
 			continue
 		}
 		if !r.InLog && !l.requests.ReserveOutput(r) { // Its handler has had a large run since its admission.
@@ -272,14 +265,13 @@ func (l *leader) proposeEntry() bool {
 			continue
 		}
 		r.InLog = true
-		item := makeItem(r.Request, protocolVersion)
-		item.SessionToken, item.CallerNumber = l.getItemSessionToken(r), callers.internCaller(entry, r.Caller, protocolVersion)
-		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.view.HasRule(version.EntryPositions)
-		item.KnownGateways = listKnownGateways(l.config.Cluster, l.config.ListOtherGateways, r.GetEffectOperation(), entry.Version)
-		if query := r.GetQuery(); query != nil && version.LockPriorities.AppliesAt(entry.Version) {
-			item.Discovered, item.WaitNanos = l.loggedQueries.Reads.FindReads(query, now), int64(r.GetWait(now))
-		} else if version.LockWaitAges.AppliesAt(entry.Version) {
-			item.WaitNanos = int64(r.GetWait(now))
+		item := makeItem(r.Request)
+		item.SessionToken, item.CallerNumber = l.getItemSessionToken(r), callers.internCaller(entry, r.Caller)
+		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId())
+		item.KnownGateways = listKnownGateways(l.config.Cluster, l.config.ListOtherGateways, r.GetEffectOperation())
+		item.WaitNanos = int64(r.GetWait(now))
+		if query := r.GetQuery(); query != nil {
+			item.Discovered = l.loggedQueries.Reads.FindReads(query, now)
 		}
 		proposed.Requests, entry.Items = append(proposed.Requests, r), append(entry.Items, item)
 		byteCount += r.ByteCount
@@ -294,11 +286,11 @@ func (l *leader) proposeEntry() bool {
 	return true
 }
 
-func makeItem(message *wire.Request, protocolVersion uint32) *corepb.Item {
+func makeItem(message *wire.Request) *corepb.Item {
 	item := &corepb.Item{}
 	switch operation := message.Operation.(type) {
 	case *wire.Request_Command:
-		item.Operation = &corepb.Item_Command{Command: attachTrace(operation.Command, message.Trace, protocolVersion)}
+		item.Operation = &corepb.Item_Command{Command: attachTrace(operation.Command, message.Trace)}
 	case *wire.Request_Query:
 		item.Operation = &corepb.Item_Query{Query: operation.Query}
 	case *wire.Request_EffectOperation:
@@ -333,7 +325,7 @@ func (l *leader) proposeHousekeeping() {
 	isCollectionDue := l.machine.GetDedup().HasDedupRecords() &&
 		l.loop.GetElapsed()-l.getLastEntryTime() > collectionInterval
 	// The partition's protocol version rises only with an entry.
-	isUpgradeDue := l.config.GetProtocolVersion() > max(l.machine.GetProtocolVersion(), version.First)
+	isUpgradeDue := l.config.GetProtocolVersion() > l.machine.GetProtocolVersion()
 	unixNanos, _ := l.config.ReadTrustedClock() // proposeEntry requires the trust.
 	isFenceDue := l.machine.CanFinalizeFence(unixNanos) || l.epochClock.GetCorrectedEpochTime() != 0
 	if l.outcomes.CountProposals() == 0 && (isUpgradeDue || isFenceDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
@@ -342,6 +334,5 @@ func (l *leader) proposeHousekeeping() {
 }
 
 func (l *leader) isScrubStepDue() bool {
-	return l.machine.GetScrubber().HasScrubSteps() && l.readiness.GetUnavailableReason() == "" &&
-		l.pacing.takeScrubStep(l.released.TreeSize, l.config.CountReplicas())
+	return l.readiness.GetUnavailableReason() == "" && l.pacing.takeScrubStep(l.released.TreeSize, l.config.CountReplicas())
 }

@@ -58,7 +58,7 @@ func TestSurvivorArchivesTheReleasedTail(t *testing.T) {
 		missesCommits bool
 	}{"deposed leader": {0, false}, "follower": {1, false}, "follower that missed the commits": {1, true}} {
 		t.Run(name, func(t *testing.T) {
-			c := newGatedCluster(t, version.Fourth)
+			c := newGatedCluster(t, version.Supported.Newest)
 			g := c.groups[1]
 			survivor := g.replicas[test.survivorIndex]
 			survivor.isIsolated, c.isFailing[1] = test.missesCommits, true
@@ -94,7 +94,7 @@ func TestSurvivorWithoutTheReleasedTailArchivesNothing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newGatedCluster(t, version.Fourth)
+			c := newGatedCluster(t, version.Supported.Newest)
 			g, writeCount := c.groups[1], c.writeCounts[1]
 			survivor := g.replicas[1]
 			survivor.isIsolated = true
@@ -115,7 +115,7 @@ func TestSurvivorWithoutTheReleasedTailArchivesNothing(t *testing.T) {
 }
 
 func TestSurvivorAsksForTheCausesOfItsOwnTail(t *testing.T) {
-	c := newGatedCluster(t, version.Fourth)
+	c := newGatedCluster(t, version.Supported.Newest)
 	c.groups[1].replicas[1].isIsolated, c.groups[2].replicas[1].isIsolated, c.isFailing[2] = true, true, true
 	c.commitCommand("add:c/1:a add:b/1:b", "c/1", "b/1")
 	c.commitDependentIntent()
@@ -127,7 +127,7 @@ func TestSurvivorAsksForTheCausesOfItsOwnTail(t *testing.T) {
 }
 
 func TestRestartedFollowerPublishesWhatItsLogHasMarked(t *testing.T) {
-	c := newGatedCluster(t, version.Fourth)
+	c := newGatedCluster(t, version.Supported.Newest)
 	c.commitCommand("add:b/1:a add:a/1:a", "b/1", "a/1")
 	c.RunFor(settleTime)
 	survivor := c.groups[1].replicas[1]

@@ -14,7 +14,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/holds"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/tick"
 )
 
@@ -197,16 +196,9 @@ func TestOnlyARefusalForABusyLockHasARetryDelay(t *testing.T) {
 
 // Each try of the other clients takes a turn at a/1, and then meets a stranded lock or an unreachable partition.
 func TestRetriesThatCannotCommitLeaveTheirHomeToOthers(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		protocolVersion uint32
-		blockedRoute    []string
-	}{
-		"stranded lock":                {version.Fifth, []string{"a/1", "b/1"}},
-		"stranded lock before upgrade": {version.Fourth, []string{"a/1", "b/1"}},
-		"overdue peer":                 {version.Fifth, []string{"a/1", "b/2", "c/2"}},
-	} {
+	for name, blockedRoute := range map[string][]string{"stranded lock": {"a/1", "b/1"}, "overdue peer": {"a/1", "b/2", "c/2"}} {
 		t.Run(name, func(t *testing.T) {
-			c, blockedRoute := newTestClusterAtVersion(t, 1, 3, 1, testCase.protocolVersion), testCase.blockedRoute
+			c := newTestCluster(t, 1, 3, 1)
 			c.blockMessagesTo(2)
 			c.start(c.newTransfer("b/1", "c/1"))
 			c.RunFor(2 * time.Second)

@@ -32,7 +32,7 @@ func TestLostDiscardIsReportedAndItsPayoutIsHeld(t *testing.T) {
 		c.startMatcher()
 		entryCount := c.queueBlockedPayout()
 		require.Equal(t, wire.Code_CODE_OK, c.discardSends("receiver/run1"))
-		c.protocolVersion = version.Fourth
+		c.protocolVersion = version.OldestServed
 		c.loseHistory(entryCount)
 		c.activateChangedManifest(func(manifest *wire.Manifest) { manifest.Module = "receiver" })
 		c.RunFor(time.Minute)

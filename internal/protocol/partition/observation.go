@@ -8,16 +8,12 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/state"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/release"
 )
 
-// attachTrace returns command, or a copy, with the trace that an entry of protocolVersion logs. It drops the fields
+// attachTrace returns command, or a copy, with trace. It drops the fields
 // that this build does not know: nothing has validated them, and a replica of another build may read them differently.
-func attachTrace(command *wire.Command, trace *wire.TraceContext, protocolVersion uint32) *wire.Command {
-	if !version.Traces.AppliesAt(protocolVersion) {
-		trace = nil
-	}
+func attachTrace(command *wire.Command, trace *wire.TraceContext) *wire.Command {
 	if command.Trace == trace && len(command.ProtoReflect().GetUnknown()) == 0 {
 		return command
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 func TestLeaderLogsOnlyTheTraceOfTheRequest(t *testing.T) {
@@ -15,11 +14,9 @@ func TestLeaderLogsOnlyTheTraceOfTheRequest(t *testing.T) {
 	trace, traced := &wire.TraceContext{TraceIdHigh: 1, TraceIdLow: 2, SpanId: 3, Flags: 1}, command.CloneVT()
 	traced.Trace = trace
 
-	require.Same(t, command, attachTrace(command, nil, version.Fourth))
-	require.Same(t, command, attachTrace(command, trace, version.Third))
-	require.Equal(t, wire.Marshal(traced), wire.Marshal(attachTrace(command, trace, version.Fourth)))
-	require.Equal(t, wire.Marshal(command), wire.Marshal(attachTrace(traced, nil, version.Fourth)))
-	require.Equal(t, wire.Marshal(command), wire.Marshal(attachTrace(traced, trace, version.Third)))
+	require.Same(t, command, attachTrace(command, nil))
+	require.Equal(t, wire.Marshal(traced), wire.Marshal(attachTrace(command, trace)))
+	require.Equal(t, wire.Marshal(command), wire.Marshal(attachTrace(traced, nil)))
 	require.Equal(t, 31, traced.SizeVT()-command.SizeVT())
 }
 
@@ -27,6 +24,6 @@ func TestLeaderLogsNoUnknownFieldOfACommand(t *testing.T) {
 	known := &wire.Command{Module: "claims"}
 	received := known.CloneVT()
 	require.NoError(t, received.UnmarshalVT([]byte("\xa3\x01\xac\x01")))
-	item := makeItem(&wire.Request{Operation: &wire.Request_Command{Command: received}}, version.Fourth)
+	item := makeItem(&wire.Request{Operation: &wire.Request_Command{Command: received}})
 	require.Equal(t, wire.Marshal(known), wire.Marshal(item.GetCommand()))
 }

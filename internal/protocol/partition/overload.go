@@ -7,7 +7,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/flow"
 )
 
@@ -17,14 +16,6 @@ func (l *leader) hasWindow(itemCount int) bool {
 	inFlightCount, roundTrip := l.outcomes.CountProposals(), l.view.GetQuorumRoundTrip()
 	queuedCount := l.requests.Flow.CountQueuedEntries(inFlightCount, roundTrip)
 	return flow.HasWindow(queuedCount, itemCount) && (inFlightCount == 0 || inFlightCount == 1 && roundTrip > 0 || !l.machine.IsEntryBudgetSpent())
-}
-
-// getItemWeight counts each result of a batch as an item, and each message of one while entries have no budget.
-func getItemWeight(item *corepb.Item, protocolVersion uint32) int {
-	if version.EntryBudgets.AppliesAt(protocolVersion) {
-		return max(wire.CountBatchResults(item.GetEffectResults()), 1)
-	}
-	return max(len(item.GetChannelBatch().GetMessages()), 1)
 }
 
 // weighInternalItems returns the weight of the queued internal items, or at least that of a full entry.
@@ -49,7 +40,7 @@ func (l *leader) takeInternalItems(entry *corepb.Entry) (byteCount int) {
 			return false
 		}
 		entry.Items = append(entry.Items, item)
-		byteCount, *weight = byteCount+item.SizeVT(), *weight+getItemWeight(item, entry.Version)
+		byteCount, *weight = byteCount+item.SizeVT(), *weight+max(wire.CountBatchResults(item.GetEffectResults()), 1)
 		return true
 	})
 	return byteCount

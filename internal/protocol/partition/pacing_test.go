@@ -9,7 +9,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
@@ -84,11 +83,6 @@ func TestScrubStepsAreSharedByTheReplicasOfANode(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	c.groups[0].getLeader().config.CountReplicas = func() int { return 64 }
 	require.Equal(t, 5, c.runSteadyLoad().scrubSteps)
-}
-
-func TestProtocolOneScrubsWithTwoCheckpointsASecond(t *testing.T) {
-	counts := newTestClusterAtVersion(t, 1, 1, 3, version.First).runSteadyLoad()
-	require.Equal(t, itemCounts{checkpoints: 40, results: 200}, counts)
 }
 
 func TestResultOfALoneCommandIsNotDeferred(t *testing.T) {

@@ -69,7 +69,7 @@ type Config struct {
 	// GetPeerDedupRetention, if set, returns the longest dedup retention in the configs of other nodes.
 	GetPeerDedupRetention func() time.Duration
 	// GetProtocolVersion returns the version for a new entry: the cluster's, never the build's
-	// newest, which other replicas may lack. If it is nil, that is version.First.
+	// newest, which other replicas may lack. If it is nil, that is version.OldestServed.
 	GetProtocolVersion func() uint32
 	// GetCatalog returns the node's catalog, or nil. It may be nil.
 	GetCatalog func() *catalog.Catalog
@@ -185,7 +185,7 @@ func New(configuration Config) *Partition {
 	configuration.Ticker = cmp.Or(configuration.Ticker, tick.New(configuration.Loop, configuration.Network))
 	configuration.Network, configuration.Ranking = configuration.Ticker, cmp.Or(configuration.Ranking, &tick.Ranking{})
 	if configuration.GetProtocolVersion == nil {
-		configuration.GetProtocolVersion = func() uint32 { return version.First }
+		configuration.GetProtocolVersion = func() uint32 { return version.OldestServed }
 	}
 	p := &Partition{config: configuration, loop: configuration.Loop}
 	p.requests.Init(configuration.ID, p.loop, configuration.ReadTrustedClock)

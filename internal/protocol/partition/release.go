@@ -13,7 +13,7 @@ func (l *leader) copyOutputs(entry *release.Entry, peers []group.ID, areOutboxes
 	for index, peer := range peers {
 		entry.Channels[index] = l.machine.GetChannels().SummarizeChannel(peer)
 	}
-	entry.PaymentHolds = l.paymentHolds.ListCurrentHolds()
+	entry.PaymentHolds = l.paymentHolds.ListPaymentHolds()
 	if areOutboxesChanged {
 		entry.Outboxes = l.machine.GetOutboxes().CopyOutboxes()
 	}

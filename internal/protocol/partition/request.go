@@ -84,9 +84,7 @@ func (p *Partition) dispatchRequest(r *request.Request) {
 	case *wire.Request_Command, *wire.Request_EffectOperation, *wire.Request_StageModule, *wire.Request_ActivateModule:
 		p.outcomes.Submit(r)
 	case *wire.Request_Query:
-		if !p.readiness.Versions.RefuseQuery(r) {
-			p.queries.BeginQuery(r)
-		}
+		p.queries.BeginQuery(r)
 	case *wire.Request_Proof:
 		p.auditReader.ServeProof(r, operation.Proof)
 	case *wire.Request_FindReceipt:

@@ -79,7 +79,7 @@ func (c *gatedCluster) requireAwaited(expected ...uint32) {
 func TestIntentWaitsUntilTheArchiveHasItsCauses(t *testing.T) {
 	for awaited, name := range []string{"its own entry", "a direct cause", "a transitive cause"} {
 		t.Run(name, func(t *testing.T) {
-			c := newGatedCluster(t, version.Fourth)
+			c := newGatedCluster(t, version.Supported.Newest)
 			c.isFailing[awaited] = true
 			c.commitCommand("add:c/1:a add:b/1:a", "c/1", "b/1")
 			c.commitCommand("add:b/1:a emit:a/1:claim", "b/1", "a/1")
@@ -95,7 +95,7 @@ func TestIntentWaitsUntilTheArchiveHasItsCauses(t *testing.T) {
 }
 
 func TestIntentDoesNotWaitForAnUnrelatedPartition(t *testing.T) {
-	c := newGatedCluster(t, version.Fourth)
+	c := newGatedCluster(t, version.Supported.Newest)
 	c.commitCommand("add:c/1:a add:a/1:a", "c/1", "a/1")
 	c.RunFor(settleTime)
 	c.isFailing[2] = true
@@ -105,7 +105,7 @@ func TestIntentDoesNotWaitForAnUnrelatedPartition(t *testing.T) {
 }
 
 func TestIntentBecomesStableUnderContinuousTransactions(t *testing.T) {
-	c := newGatedCluster(t, version.Fourth)
+	c := newGatedCluster(t, version.Supported.Newest)
 	c.latency = 8 * time.Second // The queue of samples fills.
 	c.commitCommand("add:b/1:a emit:a/1:claim", "b/1", "a/1")
 	for deadline := c.GetElapsed() + 3*c.latency; len(c.gateway.Log.Calls) == 0; c.RunFor(90 * time.Millisecond) {
@@ -139,7 +139,7 @@ func TestEveryLoggedBatchNamesThePositionOfItsSender(t *testing.T) {
 }
 
 func TestIdleClusterWritesNoSegment(t *testing.T) {
-	c := newGatedCluster(t, version.Fourth)
+	c := newGatedCluster(t, version.Supported.Newest)
 	c.commitCommand("add:b/1:a emit:a/1:claim", "b/1", "a/1")
 	c.requireCallCount(1)
 	c.RunFor(time.Minute)
@@ -156,7 +156,8 @@ func TestFinalizedUpgradeGatesOnlyLaterIntents(t *testing.T) {
 	c.isFailing = [3]bool{true, true, true}
 	c.commitCommand("emit:a/1:earlier", "a/1")
 	c.requireCallCount(1)
-	c.protocolVersion = version.Fourth
+	c.protocolVersion = version.OldestServed
+	c.RunFor(settleTime)
 	c.commitCommand("emit:a/1:later", "a/1")
 	c.requireCallCount(1)
 	c.isFailing = [3]bool{false, false, true}
@@ -167,7 +168,7 @@ func TestFinalizedUpgradeGatesOnlyLaterIntents(t *testing.T) {
 }
 
 func TestEpochIsPublishedOnlyOnceItsChannelsAreConfirmed(t *testing.T) {
-	c := newGatedCluster(t, version.Fourth)
+	c := newGatedCluster(t, version.Supported.Newest)
 	newEpoch := session.Position{Partition: 1, Epoch: 2}
 	c.blockMessagesTo(1)
 	c.groups[1].beginEpoch(2)
@@ -179,7 +180,7 @@ func TestEpochIsPublishedOnlyOnceItsChannelsAreConfirmed(t *testing.T) {
 }
 
 func TestLaterEpochDoesNotCoverTheEntriesOfAnEarlierLeader(t *testing.T) {
-	c := newGatedCluster(t, version.Fourth)
+	c := newGatedCluster(t, version.Supported.Newest)
 	c.isFailing[0] = true
 	c.commitCommand("emit:a/1:claim", "a/1")
 	c.frontier.PublishPositions(session.Position{Partition: 0, Epoch: 2, Index: 1000})
@@ -187,7 +188,7 @@ func TestLaterEpochDoesNotCoverTheEntriesOfAnEarlierLeader(t *testing.T) {
 }
 
 func TestStabilityWaiterHasItsCausesArchivedAtOnce(t *testing.T) {
-	c := newGatedCluster(t, version.Fourth)
+	c := newGatedCluster(t, version.Supported.Newest)
 	var results []bool
 	commitAndWait := func() {
 		c.commitCommand("add:b/1:a add:a/1:a", "b/1", "a/1")
@@ -206,7 +207,7 @@ func TestStabilityWaiterHasItsCausesArchivedAtOnce(t *testing.T) {
 
 func TestIntentsOfOneSegmentAreNotSentInABurst(t *testing.T) {
 	const intentCount, intentsPerTick = 1000, 10
-	c := newGatedCluster(t, version.Fourth)
+	c := newGatedCluster(t, version.Supported.Newest)
 	c.commitCommand("emit:a/1:first", "a/1")
 	c.requireCallCount(1)
 	startTime := c.GetElapsed()

@@ -11,7 +11,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
@@ -110,6 +109,6 @@ func TestIdleLeaderLogsAChangeOfItsGateways(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	c.loseUnarchivedEntries()
 	logged, unixNanos := c.group.getLeader().machine.GetGatewayConfigs()
-	require.Equal(t, config.EncodeGateways(c.config.Gateways, version.Fifth), logged)
+	require.Equal(t, config.EncodeGateways(c.config.Gateways), logged)
 	require.Less(t, unixNanos, c.GetUnixNanos()-int64(time.Minute))
 }

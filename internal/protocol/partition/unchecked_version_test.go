@@ -15,13 +15,10 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/coretest"
-	"github.com/nivara-health/quorate/internal/library/schema"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/versiongate"
-	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
@@ -138,26 +135,6 @@ func TestNewLeaderTakesCommandsDuringAHoldAndAnArchiveOutage(t *testing.T) {
 		require.True(t, c.group.getLeader().IsHoldingPayments())
 		c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
 	}
-}
-
-func TestVersionFromAnEarlierControlLeaderRunsOnlyUnderItsProtocol(t *testing.T) {
-	c := newTestClusterAtVersion(t, 1, 1, 3, version.Third)
-	leader := c.groups[0].getLeader()
-	stage, activation := createChangedDeployment(t, func(manifest *wire.Manifest) {
-		manifest.Handlers[0].RequiredRoles = []string{"approver"}
-		require.Error(t, schema.CheckProtocolFeatures(manifest, false, version.Third))
-	})
-	require.Zero(t, leader.call(stage).Code)
-	require.Zero(t, leader.call(activation).Code)
-	for _, request := range []*wire.Request{c.newCommand("add:a/1:a", "a/1"), newQuery("get:a/1:a", "a/1")} {
-		response := leader.call(request)
-		require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)
-		require.Contains(t, response.Message, "finalize-upgrade")
-	}
-	c.protocolVersion = version.Fourth
-	c.RunFor(2 * view.IdleTickInterval)
-	require.Zero(t, leader.call(newQuery("get:a/1:a", "a/1")).Code)
-	require.Zero(t, leader.call(c.newCommand("add:a/1:a", "a/1")).Code)
 }
 
 // unreadableLossClient lists the archive, and cannot read its discarded segments.

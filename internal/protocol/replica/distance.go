@@ -9,7 +9,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/probe"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/replica/health"
 )
 
@@ -26,8 +25,7 @@ func (m *member) getExpectedIndex(node group.NodeID) uint64 {
 
 // describeLogEnd adds the end of this replica's log to a vote for a distant candidate. Raft ignores those fields of a vote.
 func (r *Replica) describeLogEnd(message *raftpb.Message, candidate group.NodeID) {
-	if message.GetType() == raftpb.MsgVoteResp && !message.GetReject() && r.config.RoundTrips.GetRoundTrip(candidate) > 0 &&
-		version.RoundTrips.AppliesAt(r.config.GetProtocolVersion()) {
+	if message.GetType() == raftpb.MsgVoteResp && !message.GetReject() && r.config.RoundTrips.GetRoundTrip(candidate) > 0 {
 		last := r.config.Log.GetLastPosition()
 		message.Index, message.LogTerm = &last.Index, &last.Term
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/network"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
 )
@@ -143,7 +142,7 @@ func (r *Replica) sendRaftMessage(m *member, lane network.Lane, message *raftpb.
 	defer buffer.releaseMemory()
 	envelope := buffer.wrapMessage(message)
 	envelope.Raft.AcceptsLeadership = r.acceptsLeadership(m)
-	envelope.Raft.IsTrailing = isTrailing && len(message.Entries) > 0 && version.TrailingBatches.AppliesAt(r.config.GetProtocolVersion())
+	envelope.Raft.IsTrailing = isTrailing && len(message.Entries) > 0
 	m.describeTransfers(envelope.Raft)
 	describeOverdueCommit(r, m, message.GetTo(), envelope.Raft)
 	isExecuting := false

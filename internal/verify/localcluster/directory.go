@@ -14,7 +14,6 @@ import (
 	"github.com/nivara-health/quorate/internal/library/jsonfile"
 	"github.com/nivara-health/quorate/internal/process/daemon"
 	"github.com/nivara-health/quorate/internal/process/provision"
-	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 	"github.com/nivara-health/quorate/internal/verify/portrange"
 )
 
@@ -213,11 +212,6 @@ func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) e
 	}
 	gateway := &nodeConfig.Cluster.Gateways[0]
 	if err := checkConflict("gateway-name", c.options.Gateway.Name, gateway.Name); err != nil {
-		return err
-	}
-	// The stub has one set of keys, so its own URL is evidence even in a copy of the directory.
-	isStub := gateway.URL == c.GetGatewayURL()+gatewaystub.PayoutsPath
-	if err := provision.RecordFirstScopes(configPath, nodeConfig, isStub); err != nil {
 		return err
 	}
 	updated := mergeGateway(c.options.Gateway, *gateway)

@@ -151,7 +151,7 @@ func (l *archiveLocations) advanceLocations() {
 	l.Schedule(l.drawDuration(maxRepairGap), l.advanceLocations)
 	running := slices.IndexFunc(l.machines, func(m *machine) bool { return m.node != nil })
 	if running >= 0 && l.archive.outageCount == 0 {
-		l.repairLocations(version.ArchiveLocations.AppliesAt(l.machines[running].node.GetProtocolVersion()))
+		l.repairLocations(version.ArchiveLocations.AppliesAt(l.machines[running].node.GetRecordedProtocolVersion()))
 	}
 	for index, backend := range l.backends {
 		if l.drawChance(0.3) {

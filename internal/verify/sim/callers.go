@@ -50,9 +50,9 @@ func (s *simulation) getClaimCaller(c *claim) wire.Caller {
 	return makeServiceCaller(c.command.Id)
 }
 
-// sendIntrusion repeats an attempt of c with the token of another tenant, under any protocol version. It must learn nothing.
+// sendIntrusion repeats an attempt of c with the token of another tenant. It must learn nothing.
 func (w *workload) sendIntrusion(target *machine, c *claim) {
-	if c.index%intrudedClaimInterval != 0 || target.node == nil || target.isPaused {
+	if c.index%intrudedClaimInterval != 0 || target.node == nil || target.isPaused || !version.Callers.AppliesAt(w.minProtocolVersion) {
 		return
 	}
 	request := wrapCommand(c.command.CloneVT())

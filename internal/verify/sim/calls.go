@@ -47,15 +47,8 @@ type orderReceipt struct {
 	time    time.Duration
 }
 
-// startOrders follows the upgrade. Protocol 1 must refuse a caller.
+// startOrders follows the upgrade.
 func (c *callWorkload) startOrders(seed uint64) {
-	if c.keepsOldestProtocol {
-		deployment := c.createDeploymentOf(c.module.examples[callload.ModuleNames[1]])
-		c.waitForSuccess(c.createDeploymentOf(c.module.examples[callload.ModuleNames[0]]))
-		code := c.waitForResponse(c.machines[0], deployment).Code
-		c.require(code != wire.Code_CODE_OK, "calls: protocol 1 accepted a module with imports")
-		return
-	}
 	for _, name := range callload.ModuleNames {
 		c.codeHashes = append(c.codeHashes, c.waitForSuccess(c.createDeploymentOf(c.module.examples[name])).CodeHash)
 	}

@@ -41,13 +41,6 @@ func (s *simulation) getDivergingPartition() group.ID {
 	return s.cluster.Placement.NamedGroups[member(0).getID()]
 }
 
-// mayReadCorruptRow reports whether one replica answers r alone, without checksums, while one has corrupt rows.
-// Protocol 1 does not promise P5 then. A query over several partitions is logged and confirmed.
-func (w *workload) mayReadCorruptRow(r *read) bool {
-	return w.keepsOldestProtocol && w.nemesis.isReplicaCorrupt && (!r.isSummary || !w.isCrossPartition(r.member)) &&
-		w.cluster.Placement.NamedGroups[r.member.getFamilyID()] == w.getDivergingPartition()
-}
-
 // waitUntilDivergenceIsPermitted reports whether all other faults have been repaired in time, and none is pending.
 func (n *nemesis) waitUntilDivergenceIsPermitted() bool {
 	isHealthy := func() bool {

@@ -14,7 +14,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/schema"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (
@@ -38,7 +37,7 @@ var calendarStart = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 func isExpirySeed(seed uint64) bool {
 	return combinesFeature(seed, featureExpiry) ||
-		firstExpirySeed <= seed && seed < expirySeedLimit && version.RowExpiry.AppliesAt(getUpgradePlan(seed).getOldestFaultedVersion())
+		firstExpirySeed <= seed && seed < expirySeedLimit
 }
 
 // expiringClaim names what may be submitted only once.

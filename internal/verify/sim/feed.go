@@ -43,7 +43,7 @@ const (
 var feedCounterNames = []string{counterCursorLost, counterCursorSurvived, counterExportLost, counterExportCompared}
 
 func isFeedSeed(seed uint64) bool {
-	return seed >= firstFeedSeed && seed%feedSeedPeriod < feedSeedsPerPeriod && !hasFaultsAtOldestProtocol(seed)
+	return seed >= firstFeedSeed && seed%feedSeedPeriod < feedSeedsPerPeriod
 }
 
 // tableCopy holds rows by "entity NUL table NUL key", as they are at position.

@@ -5,18 +5,12 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 )
 
 // changeCredential loses replies, and meanwhile gives the nodes a new credential, each at its own time.
-// Below protocol 4, a loss of history can take the record of a credential together with the commands that it paid.
-// Under protocol 1, a new credential stops all payments until the upgrade.
 func (n *nemesis) changeCredential(target *machine) bool {
-	if n.mode != ModeMinority && !version.LoggedGatewaySettings.AppliesAt(n.upgradePlan.getOldestFaultedVersion()) || n.keepsOldestProtocol {
-		return false
-	}
 	credentialIndex := target.credentialIndex + 1
 	for _, m := range n.machines {
 		n.scheduleRepair(func() { m.credentialIndex = credentialIndex })

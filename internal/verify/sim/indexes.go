@@ -4,9 +4,7 @@ package sim
 // with other indexes. Package invariants compares each index with its table after every entry. This file checks what clients see.
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -288,9 +286,6 @@ func (w *indexWorkload) recordPage(scan *ticketScan, response *wire.Response) bo
 		expectedCode = "forbidden"
 		w.counts[counterForbiddenScan]++
 	}
-	if w.upgradePlan.timing == upgradeDuringFault && scan.hasPlainCursor() && response.Rejection.GetCode() == "invalid_cursor" {
-		return false
-	}
 	w.require(response.Rejection.GetCode() == expectedCode, "indexes: scan %+v ended with %v, expected the rejection %q", *scan, response.Rejection, expectedCode)
 	if expectedCode != "" {
 		return false
@@ -307,12 +302,6 @@ func (w *indexWorkload) recordPage(scan *ticketScan, response *wire.Response) bo
 		w.verifyScan(scan, versionIndex)
 	}
 	return scan.Cursor != ""
-}
-
-// hasPlainCursor reports whether protocol 4 has issued the cursor, which the upgrade invalidates.
-func (s *ticketScan) hasPlainCursor() bool {
-	decoded, err := base64.RawURLEncoding.DecodeString(s.Cursor)
-	return err == nil && s.Prefix != "" && bytes.Contains(decoded, []byte(s.Prefix+"\x00"))
 }
 
 // isInRange reports whether the row at address, if it exists, has an entry in the range of scan whatever its revision.

@@ -14,7 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/audit/audittest"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
-	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
@@ -86,12 +86,12 @@ type machine struct {
 func (s *simulation) createCluster(protocolVersion uint32) {
 	topology := drawElement(s.random, [2]int{3, 3}, [2]int{5, 3}, [2]int{5, 3}, [2]int{5, 5})
 	nodeCount, replicaCount := topology[0], topology[1]
+	s.minProtocolVersion = min(protocolVersion, version.OldestServed)
 	gateway := config.Gateway{
 		Name: gatewayName, URL: "simulated", LookupURL: drawElement(s.random, "simulated", "simulated", ""),
 		KeyRetention: config.Duration(gatewayKeyRetention), RequestTimeout: config.Duration(time.Second),
 		RequestsPerSecond: 1000, MaxConcurrency: 200,
 		ListURL: drawElement(s.random, "simulated", ""), BulkURL: drawElement(s.random, "simulated", ""),
-		FirstProtocolScope: simgateway.DefaultScope,
 	}
 	if isACHSeed(s.seed) || isPurchaseSeed(s.seed) {
 		gateway.LookupURL = "simulated" // Events need it.
@@ -199,7 +199,7 @@ func (m *machine) startProcess() {
 			Create:        !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
 			SnapshotChunkBytes: s.replicationLimits.chunkBytes, Archive: s.archive.newClient(), WrapOutbox: m.wrapOutbox, OnEntry: m.verifyInvariants,
-			Backups: s.getBackupLocation(),
+			Backups: s.getBackupLocation(), MinProtocolVersion: s.minProtocolVersion,
 			Workers: serialWorkers(m.id % 2 * 2), ReadCPUShares: m.readCPUShares, ReadDiskUsage: m.readDiskUsage, LoadSettleCount: loadSettleCount,
 		})
 	}

@@ -45,16 +45,9 @@ func parseNightlyTransfer(body []byte) *nightlyTransfer {
 	return transfer
 }
 
-// isEveryLossMatched is false if history is lost under protocol 1, which has no matching.
-func (v *verifier) isEveryLossMatched() bool {
-	return !v.keepsOldestProtocol || v.mode == ModeRestore || v.mode == ModeMinority
-}
-
 func (o *operator) startNightlyTransfers() {
-	if o.verifier.isEveryLossMatched() {
-		o.waitForSuccess(o.createDeploymentOf(o.module.examples[nightlyModule]))
-		o.scheduleNightlyCommand(0)
-	}
+	o.waitForSuccess(o.createDeploymentOf(o.module.examples[nightlyModule]))
+	o.scheduleNightlyCommand(0)
 }
 
 // scheduleNightlyCommand repeats earlier claims, as clients do after a loss. No two runs have the same date.
@@ -87,8 +80,6 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 		"the hold is manual for %v, but no history was lost", hold.Causes)
 	hasNewCredential := slices.ContainsFunc(o.machines, func(m *machine) bool { return m.credentialIndex > 0 })
 	switch target := drawElement(o.random, o.machines...).node; {
-	case !hold.IsReleasable:
-		o.waitForSuccess(createUpgradeRequest())
 	case target == nil:
 	case hold.Stage > wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING:
 		o.outputs.forgetOutputs()
@@ -155,7 +146,7 @@ func (v *verifier) verifyMatching(isHalted bool) {
 			paidCents[transfer.ProviderID] += transfer.AmountCents
 		}
 	}
-	if isHalted || !v.isEveryLossMatched() {
+	if isHalted {
 		return
 	}
 	isRecorded := map[string]bool{}

@@ -41,9 +41,6 @@ type claim struct {
 	unrefusedCount                    int
 	receipt                           *wire.Receipt
 	firstReceiptTime, lastReceiptTime time.Duration
-	// currentReceiptTime differs from firstReceiptTime if receipt has replaced one of protocol 3 or earlier that a rollback discarded.
-	currentReceiptTime time.Duration
-	hasDeciderReceipt  bool
 	// discardTime, unless it is 0, is the time of the first restore that reported a receipt of the claim as lost.
 	discardTime time.Duration
 	// resubmission, if set, has submitted the same claim ID under a new command ID.

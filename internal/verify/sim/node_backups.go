@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
@@ -71,9 +70,7 @@ func (l *backupLocation) List(ctx context.Context, prefix string) ([]string, err
 
 // createLastBackup returns the backup from which the cluster will be restored.
 func (n *nemesis) createLastBackup() (stored *storedBackup) {
-	if n.backups == nil || !slices.ContainsFunc(n.machines, func(m *machine) bool {
-		return m.node != nil && version.StateHashes.AppliesAt(m.node.GetProtocolVersion())
-	}) {
+	if n.backups == nil || !slices.ContainsFunc(n.machines, func(m *machine) bool { return m.node != nil }) {
 		return n.operator.createBackup(faultyBackupCount)
 	}
 	for range 1 + n.random.IntN(maxSimulatedChainLength) {

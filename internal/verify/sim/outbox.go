@@ -4,6 +4,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
 )
 
 // observedOutbox checks that an executor sees only committed state. It also proposes effect results
@@ -18,7 +19,7 @@ type observedOutbox struct {
 }
 
 func (m *machine) wrapOutbox(outbox executor.Outbox) executor.Outbox {
-	return &observedOutbox{Outbox: outbox, machine: m}
+	return &observedOutbox{Outbox: simgateway.AllowEarlierProtocols(outbox, func() uint32 { return m.simulation.minProtocolVersion }), machine: m}
 }
 
 func (o *observedOutbox) verifySequences(lastSequence, reservedSequence uint64) {

@@ -40,7 +40,7 @@ var procedures = []fault{
 
 func listProcedureCounterNames() []string {
 	names := []string{
-		counterUpgradeDuringFault, counterSecondProtocolKept, counterIntentResent, counterSendDiscarded, counterDecisionRestored,
+		counterUpgradeDuringFault, counterUpgradeOmitted, counterStoppedUpgrade, counterIntentResent, counterSendDiscarded, counterDecisionRestored,
 		counterClaimResubmitted, counterReconciliationEnded, counterSecondRestore, counterOriginalReturned,
 		counterCutProbed, counterSendRestorable, counterOutputBeyondCut,
 		counterRestoreUntil, counterRestoreDuringWrite, counterStaleRestore, counterRacingRestore,
@@ -140,7 +140,7 @@ func (n *nemesis) pauseEffectsDuringLeaderPause(*machine) bool {
 
 // resolveDuringLeaderPause omits the executions that can lose the resolution under protocol 1, which has no payment hold.
 func (n *nemesis) resolveDuringLeaderPause(*machine) bool {
-	return n.verifier.isEveryLossMatched() && n.runDuringLeaderPause(func(partition group.ID) {
+	return n.runDuringLeaderPause(func(partition group.ID) {
 		n.forcedSendStatus = http.StatusUnprocessableEntity
 		n.runFor(time.Second + time.Duration(n.cluster.Gateways[0].RequestTimeout) + reviewMargin)
 		n.operator.resolveIntents(partition)
@@ -150,7 +150,7 @@ func (n *nemesis) resolveDuringLeaderPause(*machine) bool {
 // disableFeed also disables a feed that was never enabled, and restarts m, which must open that state.
 func (n *nemesis) disableFeed(m *machine) bool {
 	// A rollback that discards the operation rightly makes the earlier cursors valid again.
-	if n.keepsOldestProtocol || len(n.feedConsumers) > 0 && n.mode != ModeMinority {
+	if len(n.feedConsumers) > 0 && n.mode != ModeMinority {
 		return false
 	}
 	return n.runDuringLeaderPause(func(partition group.ID) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
 )
@@ -50,15 +49,6 @@ func (n *nemesis) waitForFullReplication() bool {
 	}
 	n.runUntil(2*maxFaultDuration, isHealthy)
 	return isHealthy()
-}
-
-// lacksSnapshotWitness reports whether some leader has compacted entries that every other running replica
-// lacks. Only that leader could confirm their snapshots, which needs a confirmed checkpoint.
-func (n *nemesis) lacksSnapshotWitness() bool {
-	reports := n.listReplicas()
-	return slices.ContainsFunc(reports, func(leader node.ReplicaReport) bool {
-		return countWithinLog(reports, leader) == 1 && len(leader.Status.CurrentNodes) > 0
-	})
 }
 
 // listReplicas returns the reports of the running machines.
@@ -107,14 +97,14 @@ func (n *nemesis) killVoterWhileTwoLag(m *machine) bool {
 			other.startProcess()
 		}
 	}
-	n.verifier.requireService(m)
+	n.verifier.requireService()
 	n.scheduleRepair(m.startProcess)
 	return true
 }
 
 // leaveOneWitness ends the outage of a minority at the moment when all other machines but m die. Only m can then confirm a snapshot.
 func (n *nemesis) leaveOneWitness(m *machine) bool {
-	if !n.hasConfirmedCheckpoints() || !n.waitForFullReplication() {
+	if !n.waitForFullReplication() {
 		return false
 	}
 	others := n.drawOtherMachines(m, len(n.machines)-1)
@@ -127,21 +117,17 @@ func (n *nemesis) leaveOneWitness(m *machine) bool {
 	if repair(); n.drawChance(0.5) {
 		n.restartProcesses([]*machine{m})
 	}
-	n.verifier.requireService(down...)
+	n.verifier.requireService()
 	for _, other := range down {
 		n.scheduleRepair(other.startProcess)
 	}
 	return true
 }
 
-func (s *simulation) hasConfirmedCheckpoints() bool {
-	return version.StateHashes.AppliesAt(s.upgradePlan.getOldestFaultedVersion())
-}
-
 // restartBareMajority restarts some or all of a bare majority while the rest is down.
-// It requires service in the same epochs. Under protocol 1 no replica resumes, so there would be no quorum.
+// It requires service in the same epochs.
 func (n *nemesis) restartBareMajority(m *machine) bool {
-	if n.keepsOldestProtocol || !n.waitForFullReplication() {
+	if !n.waitForFullReplication() {
 		return false
 	}
 	machines := append(n.drawOtherMachines(m, len(n.machines)-1), m)
@@ -149,7 +135,7 @@ func (n *nemesis) restartBareMajority(m *machine) bool {
 	for _, other := range down {
 		other.losePower()
 	}
-	n.verifier.requireService(down...)
+	n.verifier.requireService()
 	n.verifier.requireSameEpochs(func() {
 		n.restartProcesses(running[n.random.IntN(len(running)):])
 		n.verifier.requireService()
@@ -190,14 +176,11 @@ func (n *nemesis) restartProcesses(machines []*machine) {
 }
 
 // requireSameEpochs requires that no cold start, which makes commands in progress too old, occurs during action.
-// It omits the groups under protocol 1, where the restart of a majority is a cold start.
 func (v *verifier) requireSameEpochs(action func()) {
 	getEpochs := func() map[group.ID]uint64 {
 		epochs := map[group.ID]uint64{}
 		for _, report := range v.listReplicas() {
-			if !v.keepsOldestProtocol {
-				epochs[report.Group] = max(epochs[report.Group], report.Details.Epoch)
-			}
+			epochs[report.Group] = max(epochs[report.Group], report.Details.Epoch)
 		}
 		return epochs
 	}

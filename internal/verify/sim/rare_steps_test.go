@@ -25,14 +25,14 @@ type rareStep struct {
 // listRareSteps ends with the injection of each ordinary fault, since some apply only in a rare state.
 func listRareSteps() []rareStep {
 	isAnySeed := func(uint64) bool { return true }
-	hasNoCheckpoints := func(seed uint64) bool { return GetMode(seed) == ModeMinority && hasFaultsAtOldestProtocol(seed) }
+	isMinority := func(seed uint64) bool { return GetMode(seed) == ModeMinority }
 	divergence := fault{"divergence_without_witness", (*nemesis).divergeWithoutWitness}
 	steps := []rareStep{
 		{"executor.delegation_refused", fault{"pause_of_delegate", (*nemesis).pauseDelegate}, isAnySeed},
 		// From protocol 4, a confirmed checkpoint lets the lagging replica break the tie.
-		{counterUndecidedDivergence, divergence, hasNoCheckpoints},
-		{"replica.confirm_snapshot_with_absent_witness", fault{"dead_voter_with_lagging_peers", (*nemesis).killVoterWhileTwoLag}, hasNoCheckpoints},
-		{"replica.resolve_dispute", divergence, func(seed uint64) bool { return GetMode(seed) == ModeMinority }},
+		{counterUndecidedDivergence, divergence, isMinority},
+		{"replica.confirm_snapshot_with_absent_witness", fault{"dead_voter_with_lagging_peers", (*nemesis).killVoterWhileTwoLag}, isMinority},
+		{"replica.resolve_dispute", divergence, isMinority},
 	}
 	for _, f := range faults {
 		steps = append(steps, rareStep{faultCounterPrefix + f.name, f, isAnySeed})

@@ -115,7 +115,7 @@ func (o *operator) resolveIntents(partition group.ID) {
 			return call.Key == intent.Key && call.Outcome == gatewaystub.OutcomeApplied
 		}) {
 			action = wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED
-		} else if o.hasProcedures && !o.keepsOldestProtocol && o.drawChance(0.3) {
+		} else if o.hasProcedures && o.drawChance(0.3) {
 			action = wire.EffectAction_EFFECT_ACTION_RESEND
 			o.counts[counterIntentResent]++
 		}
@@ -131,29 +131,14 @@ func (o *operator) resolveIntents(partition group.ID) {
 	}
 }
 
-// requireService requires that a new claim of each member succeeds. It starts the
-// machines in down only if a group of an earlier protocol cannot commit without them.
-func (v *verifier) requireService(down ...*machine) {
+// requireService requires that a new claim of each member succeeds.
+func (v *verifier) requireService() {
 	for m := range member(memberCount) {
 		v.waitUntil("a new claim to succeed", func() bool {
 			created, isDone := v.workload.createClaimFor(m, 0), false
 			v.workload.sendClaim(created, &client{}, func(*wire.Response) { isDone = true })
 			v.runUntil(recoveryTimeout, func() bool { return isDone })
-			if created.receipt == nil && len(down) > 0 && !v.hasConfirmedCheckpoints() {
-				v.startMissingWitnesses(down)
-			}
 			return created.receipt != nil || v.mode == ModeUnevenRollback && v.operator.waitForRecovery()
 		})
-	}
-}
-
-// startMissingWitnesses starts the machines in down if lacksSnapshotWitness holds throughout
-// forcedRecoveryDelay. It also holds briefly in states from which a group must recover unaided.
-func (v *verifier) startMissingWitnesses(down []*machine) {
-	v.runUntil(forcedRecoveryDelay, func() bool { return !v.nemesis.lacksSnapshotWitness() })
-	if v.nemesis.lacksSnapshotWitness() {
-		for _, stopped := range down {
-			stopped.startProcess()
-		}
 	}
 }

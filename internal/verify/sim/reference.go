@@ -30,7 +30,7 @@ const (
 )
 
 func hasReferenceTables(seed uint64) bool {
-	return seed >= firstReferenceSeed && seed%referenceSeedInterval == 0 && !hasFaultsAtOldestProtocol(seed)
+	return seed >= firstReferenceSeed && seed%referenceSeedInterval == 0
 }
 
 type referenceWorkload struct {

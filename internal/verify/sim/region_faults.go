@@ -10,7 +10,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/blobstore/faultstore"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
@@ -72,10 +71,6 @@ type regionOutage struct {
 
 func (o *regionOutage) isImpairment() bool { return o.kind == regionSlow || o.kind == regionLossy }
 
-func (r *regions) hasHealing() bool {
-	return version.ZoneHealing.AppliesAt(r.upgradePlan.getOldestFaultedVersion())
-}
-
 // loseRegion requires that no other is lost.
 func (r *regions) loseRegion(region int) {
 	o := &regionOutage{region: region, kind: drawElement(r.random, regionFaults...), hasLocation: r.archive.locations.takeDown(region)}
@@ -134,11 +129,6 @@ func (r *regions) injectFault() {
 
 // loseRegionsInTurn precedes all other faults. Before a rollback or a restore it loses one region, which stays lost.
 func (r *regions) loseRegionsInTurn() {
-	isFinished := false
-	defer func() { isFinished = true }()
-	if !r.hasConfirmedCheckpoints() {
-		r.watchWitnesses(&isFinished, 0)
-	}
 	for _, region := range r.random.Perm(regionCount) {
 		r.waitUntil("five current voters in each group, and the archive's locations", func() bool {
 			return r.isSpread() && (!r.archive.locations.isReplicated || r.archive.locations.mayFail())
@@ -148,11 +138,8 @@ func (r *regions) loseRegionsInTurn() {
 			oldDisks = append(oldDisks, m.disk.Clone())
 		}
 		r.loseRegion(region)
-		// Below protocol 4, a leader stays in a slow or lossy region.
-		if r.hasHealing() || !r.outage.isImpairment() {
-			r.verifier.requireService()
-			r.waitForHealing()
-		}
+		r.verifier.requireService()
+		r.waitForHealing()
 		if r.mode != ModeMinority {
 			r.scheduleReturn()
 			return
@@ -164,38 +151,16 @@ func (r *regions) loseRegionsInTurn() {
 	}
 }
 
-// watchWitnesses is the operator of docs/internals/divergence.md, who skips the comparison of a snapshot that only its leader can
-// confirm. The simulated logs are so short that a region's loss can leave both other survivors behind the leader's.
-func (r *regions) watchWitnesses(isFinished *bool, waitTime time.Duration) {
-	r.Schedule(time.Second, func() {
-		if *isFinished {
-			return
-		}
-		if waitTime += time.Second; !r.nemesis.lacksSnapshotWitness() {
-			waitTime = 0
-		}
-		for _, m := range r.machines {
-			for _, id := range r.listGroups() {
-				if report, _ := m.findReplica(id); waitTime == forcedRecoveryDelay && len(report.Status.CurrentNodes) == 1 {
-					r.counts[counterComparisonSkipped]++
-					r.require(m.node.ForceRecovery(id) == nil, "node %s refused to recover group %d", m.id, id)
-				}
-			}
-		}
-		r.watchWitnesses(isFinished, waitTime)
-	})
-}
-
 // waitForHealing deploys a module, reboots a further machine and empties a second region, each in some executions.
 func (r *regions) waitForHealing() {
 	if r.drawChance(0.5) {
 		r.nemesis.sendRequest(r.drawSurvivor(), r.nemesis.createDeployment(), func(*wire.Response) {})
 	}
-	if r.outage.kind == regionSlow && r.hasHealing() {
+	if r.outage.kind == regionSlow {
 		r.waitForLeaders("the leaders to leave the slow region", func(status group.Status) bool { return getRegion(status.Leader) != r.outage.region })
 	}
 	// A slow or lossy region keeps the replicas that stay current.
-	if r.outage.isImpairment() || !r.hasHealing() {
+	if r.outage.isImpairment() {
 		r.runFor(r.drawDuration(maxRegionOutage))
 		r.verifier.requireService()
 		return

@@ -275,8 +275,8 @@ func (v *verifier) classifyClaims(report *backup.Report, backupTime time.Duratio
 		}
 		c.discardTime = cmp.Or(c.discardTime, v.GetElapsed())
 		v.counts[counterRestoreLostClaim]++
-		receiptUnixNanos := v.GetUnixNanos() - int64(v.GetElapsed()-c.currentReceiptTime)
-		v.require(c.currentReceiptTime >= backupTime, "P1: the restore lost claim %d, which was acknowledged before the backup", c.index)
+		receiptUnixNanos := v.GetUnixNanos() - int64(v.GetElapsed()-c.firstReceiptTime)
+		v.require(c.firstReceiptTime >= backupTime, "P1: the restore lost claim %d, which was acknowledged before the backup", c.index)
 		v.require(receiptUnixNanos+core.MaxClockSkewNanos >= partition.LostAfter.UnixNano(),
 			"P1: the restore lost claim %d, which was acknowledged before the reported time %s", c.index, partition.LostAfter)
 	}
@@ -286,7 +286,7 @@ func (v *verifier) classifyClaims(report *backup.Report, backupTime time.Duratio
 // verifyDiscardedClaims requires that the audit trees have been read.
 func (v *verifier) verifyDiscardedClaims() {
 	for _, c := range v.workload.claims {
-		if isKept, hadReceipt := v.nemesis.rollback.isKept[c]; hadReceipt && !isKept && !v.workload.mayOutliveReceipt(c) {
+		if isKept, hadReceipt := v.nemesis.rollback.isKept[c]; hadReceipt && !isKept {
 			v.require(!c.isExecuted, "P2: claim %d is reported as lost, but is in the audit tree", c.index)
 		}
 	}

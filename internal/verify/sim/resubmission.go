@@ -44,7 +44,7 @@ func (o *operator) resubmitLostClaims() {
 func (w *workload) isLostByLastRollback(c *claim) bool {
 	last := w.nemesis.rollback
 	return c.receipt != nil && w.mayBeLost(c) && w.findRollback(c).restoreTime == last.restoreTime &&
-		(c.startTime > last.lastBackupTime || c.discardTime != 0 && !w.mayOutliveReceipt(c))
+		(c.startTime > last.lastBackupTime || c.discardTime != 0)
 }
 
 func (o *operator) releaseHolds() {

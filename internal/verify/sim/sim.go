@@ -83,8 +83,8 @@ type simulation struct {
 	// eventCount is compared with maxEventCount.
 	eventCount  int
 	upgradePlan upgradePlan
-	// keepsOldestProtocol is true if the faults begin under protocol 1.
-	keepsOldestProtocol bool
+	// minProtocolVersion is node.Config.MinProtocolVersion.
+	minProtocolVersion uint32
 	// hasProcedures adds operators' commands, resubmissions and second restores.
 	hasProcedures     bool
 	replicationLimits replicationLimits
@@ -122,7 +122,7 @@ func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation
 	s := &simulation{
 		Scheduler: scheduler, seed: seed, random: scheduler.GetRandom(), mode: GetMode(seed), module: module,
 		digest: fnv.New64a(), counts: map[string]uint64{}, gateway: simgateway.New(scheduler),
-		upgradePlan: getUpgradePlan(seed), keepsOldestProtocol: hasFaultsAtOldestProtocol(seed), hasProcedures: isProcedureSeed(seed),
+		upgradePlan: getUpgradePlan(seed), hasProcedures: isProcedureSeed(seed),
 		replicationLimits: getReplicationLimits(seed),
 	}
 	s.nemesis, s.operator = &nemesis{simulation: s}, &operator{simulation: s}

@@ -26,7 +26,7 @@ func (w *workload) verifyTooOld(c *claim, sendTime time.Duration) {
 	if age > dedupRetention-clockguard.MaxSkew {
 		return
 	}
-	w.require(c.receipt == nil || c.currentReceiptTime >= sendTime || w.mayBeLost(c),
+	w.require(c.receipt == nil || c.firstReceiptTime >= sendTime || w.mayBeLost(c),
 		"P1: claim %d has a receipt at %s, but got too_old at the age of %s", c.index, receiptPosition{c.receipt}, age)
 	w.fencedAttempts = append(w.fencedAttempts, fencedAttempt{c.index, idUnixNanos, w.GetUnixNanos()})
 }

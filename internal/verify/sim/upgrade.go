@@ -14,7 +14,8 @@ const (
 	upgradeSeedInterval = 7
 
 	counterUpgradeDuringFault = "outcome.upgrade_during_fault"
-	counterSecondProtocolKept = "outcome.protocol_2_kept"
+	counterUpgradeOmitted     = "outcome.upgrade_omitted"
+	counterStoppedUpgrade     = "outcome.upgrade_of_stopped_cluster"
 )
 
 // upgradeTiming says when the operator finalizes the upgrade. A restore also upgrades the cluster.
@@ -22,6 +23,7 @@ type upgradeTiming int
 
 const (
 	upgradeNever upgradeTiming = iota
+	// upgradeBeforeFaults is the only timing for a version below version.OldestServed.
 	upgradeBeforeFaults
 	upgradeDuringFault
 )
@@ -34,32 +36,20 @@ type upgradePlan struct {
 func getUpgradePlan(seed uint64) upgradePlan {
 	switch remainder := seed % upgradeSeedInterval; {
 	case getCombination(seed).hasUpgrade:
-		return upgradePlan{version.Fourth, upgradeDuringFault}
+		return upgradePlan{version.OldestServed, upgradeDuringFault}
 	case isCombinedSeed(seed):
 		return upgradePlan{version.Supported.Newest, upgradeNever}
 	case remainder == 6 && seed%2 == 1:
-		return upgradePlan{version.First, upgradeNever}
+		return upgradePlan{[...]uint32{version.Second, version.Third, version.Fourth}[seed%3], upgradeBeforeFaults}
 	case remainder == 6:
 		return upgradePlan{version.First, upgradeBeforeFaults}
 	case remainder == 5 && isProcedureSeed(seed):
-		return upgradePlan{version.Second, upgradeNever}
+		return upgradePlan{version.OldestServed, upgradeNever}
 	case remainder == 4 && isProcedureSeed(seed):
-		return upgradePlan{[...]uint32{version.First, version.Second, version.Second}[seed%13%3], upgradeDuringFault}
+		return upgradePlan{version.OldestServed, upgradeDuringFault}
 	default:
 		return upgradePlan{version.Supported.Newest, upgradeNever}
 	}
-}
-
-// getOldestFaultedVersion returns the oldest protocol version that meets faults.
-func (p upgradePlan) getOldestFaultedVersion() uint32 {
-	if p.timing == upgradeBeforeFaults {
-		return version.Supported.Newest
-	}
-	return p.initialVersion
-}
-
-func hasFaultsAtOldestProtocol(seed uint64) bool {
-	return !version.RowChecksums.AppliesAt(getUpgradePlan(seed).getOldestFaultedVersion())
 }
 
 func createUpgradeRequest() *wire.Request {
@@ -74,22 +64,41 @@ func (o *operator) startUpgrade() {
 	switch o.upgradePlan.timing {
 	case upgradeBeforeFaults:
 		o.runFor(o.drawDuration(2 * time.Second))
+		o.upgradeStoppedCluster()
 		o.finalizeUpgrade()
 	case upgradeDuringFault:
 		o.Schedule(o.drawDuration(faultPeriod/2), o.finalizeDuringFault)
 	case upgradeNever:
-		if o.upgradePlan.initialVersion == version.Second && o.mode != ModeRestore {
-			o.counts[counterSecondProtocolKept]++
+		if o.upgradePlan.initialVersion < version.Supported.Newest && o.mode != ModeRestore {
+			o.counts[counterUpgradeOmitted]++
 		}
 	}
 }
 
+// upgradeStoppedCluster replaces the nodes that write an earlier protocol by ordinary ones, which must raise it unaided.
+// The first two releases have no restart markers, so their upgrade is a cold start.
+func (o *operator) upgradeStoppedCluster() {
+	for _, m := range o.machines {
+		if m.killProcess(); o.upgradePlan.initialVersion < version.Third {
+			m.dropRestartMarker()
+		}
+	}
+	o.minProtocolVersion = version.OldestServed
+	for _, m := range o.machines {
+		m.startProcess()
+	}
+	o.waitForProtocolVersion(version.OldestServed)
+	o.counts[counterStoppedUpgrade]++
+}
+
 func (o *operator) finalizeUpgrade() {
 	o.waitForSuccess(createUpgradeRequest())
+	o.waitForProtocolVersion(version.Supported.Newest)
+}
+
+func (o *operator) waitForProtocolVersion(expected uint32) {
 	o.waitUntil("the upgrade of every node", func() bool {
-		return !slices.ContainsFunc(o.machines, func(m *machine) bool {
-			return m.node == nil || m.node.GetProtocolVersion() != version.Supported.Newest
-		})
+		return !slices.ContainsFunc(o.machines, func(m *machine) bool { return m.node == nil || m.node.GetRecordedProtocolVersion() != expected })
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/audit"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 )
 
@@ -200,7 +199,7 @@ func (v *verifier) verifyRead(r *read, isHalted bool) {
 	isBeforeRollback := r.endTime <= restoreTime || hasKeptEpoch
 	isDiscarded := func(c *claim) bool { return c.discardTime != 0 && c.discardTime < r.endTime }
 	upperBound := computeSummary(r.member, claims, func(c *claim) bool {
-		mayBeDecided := c.unrefusedCount > 0 && (!isDiscarded(c) || v.workload.mayOutliveReceipt(c))
+		mayBeDecided := c.unrefusedCount > 0 && !isDiscarded(c)
 		return c.startTime <= r.endTime && (c.isExecuted || isBeforeRollback && mayBeDecided)
 	})
 	v.require(r.isAtMost(r.summary, upperBound), "P5: the read of member %d at %s returned %+v, expected at most %+v", r.member, r.startTime, r.summary, upperBound)
@@ -216,9 +215,7 @@ func (v *verifier) verifyRead(r *read, isHalted bool) {
 	v.require(r.isAtMost(lowerBound, r.summary), "P5: the read of member %d at %s (session: %t) returned %+v, expected at least %+v",
 		r.member, r.startTime, r.isSessionRead, r.summary, lowerBound)
 	for _, earlier := range earlierReads {
-		// Before protocol 3, only the home of a query can tell that a rollback has discarded the session's history.
-		detectsLoss := r.isSessionRead && (version.EntryPositions.AppliesAt(v.upgradePlan.getOldestFaultedVersion()) || !r.isSummary && !earlier.isSummary)
-		isComparable := hasKeptEpoch || !v.nemesis.hasRollbackBetween(earlier.endTime, r.endTime) || detectsLoss
+		isComparable := hasKeptEpoch || !v.nemesis.hasRollbackBetween(earlier.endTime, r.endTime) || r.isSessionRead
 		if isComparable && earlier.endTime < r.startTime && earlier.member.getFamily() == r.member.getFamily() &&
 			earlier.summary.Family.ClaimCount > r.summary.Family.ClaimCount {
 			v.require(false, "P5: the read of member %d at %s (session: %t) returned %d claims, and the one at %s returned %d",

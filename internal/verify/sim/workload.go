@@ -14,7 +14,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/session"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 const (
@@ -278,13 +277,8 @@ func (w *workload) recordReceipt(c *claim, response *wire.Response) {
 		c.lastReceiptTime = w.GetElapsed()
 		return
 	}
-	w.require(c.receipt == nil || w.mayBeLost(c) && c.startTime <= w.findRollback(c).lastBackupTime && w.mayOutliveReceipt(c),
-		"P2: claim %d got a receipt at %s, and earlier one at %s", c.index, receiptPosition{response.Receipt}, receiptPosition{c.receipt})
-	if c.receipt == nil {
-		c.firstReceiptTime = w.GetElapsed()
-	}
-	c.receipt, c.currentReceiptTime, c.lastReceiptTime = response.Receipt, w.GetElapsed(), w.GetElapsed()
-	c.hasDeciderReceipt = response.HomeSequence != 0
+	w.require(c.receipt == nil, "P2: claim %d got a receipt at %s, and earlier one at %s", c.index, receiptPosition{response.Receipt}, receiptPosition{c.receipt})
+	c.receipt, c.firstReceiptTime, c.lastReceiptTime = response.Receipt, w.GetElapsed(), w.GetElapsed()
 	if onReceipt := w.nemesis.onReceipt; onReceipt != nil {
 		w.nemesis.onReceipt = nil
 		onReceipt()
@@ -296,18 +290,13 @@ func (w *workload) isCrossPartition(m member) bool {
 	return partitions[m.getID()] != partitions[m.getFamilyID()] || partitions[m.getID()] != partitions[m.getProviderID()]
 }
 
-// mayOutliveReceipt reports whether the receipt of c may name a later entry than its decision, as it does below protocol 4.
-func (w *workload) mayOutliveReceipt(c *claim) bool {
-	return !version.DeciderReceipts.AppliesAt(w.upgradePlan.getOldestFaultedVersion()) && !c.hasDeciderReceipt && w.isCrossPartition(c.member)
-}
-
 // mayBeLost reports whether a rollback of all disks may have discarded c after its last receipt.
 func (w *workload) mayBeLost(c *claim) bool { return w.findRollback(c) != nil }
 
 // findRollback returns the first rollback that may have discarded the last receipt of c, or nil.
 func (w *workload) findRollback(c *claim) *rollback {
 	for index, r := range w.nemesis.rollbacks {
-		if !r.isKept[c] && c.currentReceiptTime >= r.firstBackupTime && c.lastReceiptTime <= r.restoreTime {
+		if !r.isKept[c] && c.firstReceiptTime >= r.firstBackupTime && c.lastReceiptTime <= r.restoreTime {
 			return &w.nemesis.rollbacks[index]
 		}
 	}
@@ -365,9 +354,6 @@ func (w *workload) sendReadTo(target *machine, send sendFunc, r *read, c *client
 	send(target, request, func(response *wire.Response) {
 		switch response.Code {
 		case wire.Code_CODE_OK:
-			if w.mayReadCorruptRow(r) {
-				break
-			}
 			w.decodeResult(handlerName, response, destination)
 			r.endTime, r.token, r.wasLedInKeptEpoch = w.GetElapsed(), response.SessionToken, w.isLedInKeptEpoch(r)
 			w.reads, c.reads = append(w.reads, r), append(c.reads, r)

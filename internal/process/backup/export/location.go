@@ -13,7 +13,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
@@ -63,8 +62,6 @@ func (s *Service) checkLocation(locationURL string) error {
 	switch location := s.config.Location; {
 	case location == nil:
 		return errors.New("its config has no backup section")
-	case !version.StateHashes.AppliesAt(s.config.GetProtocolVersion()):
-		return fmt.Errorf("the cluster runs protocol %d, under which nodes write no backups; finalize the upgrade", s.config.GetProtocolVersion())
 	case locationURL != "" && locationURL != location.Schedule.URL:
 		return fmt.Errorf("its backup.url is %s, expected %s", location.Schedule.URL, locationURL)
 	}

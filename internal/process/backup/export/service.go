@@ -12,7 +12,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
@@ -218,7 +217,7 @@ func (s *Service) openExport(request *backuppb.ExportRequest, added *export, res
 		held.recordsChanges, baseIndex = true, request.Position.GetIndex()
 	}
 	held.exports = append(held.exports, added)
-	usesRowHash := request.AcceptsRowHash && version.StateHashes.AppliesAt(s.config.GetProtocolVersion())
+	usesRowHash := request.AcceptsRowHash
 	onPosition := func() {
 		snapshot, err := added.recorder.beginRecording(added.recording)
 		response := &backuppb.ExportResponse{Position: added.recording.start, UsesRowHash: usesRowHash}

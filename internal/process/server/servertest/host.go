@@ -19,7 +19,7 @@ type Host struct {
 	// LastAction is the newest action that has ended.
 	LastAction   atomic.Pointer[wire.OperatorAction]
 	RestartCount atomic.Int64
-	// ProtocolVersion is version.First if it is 0.
+	// ProtocolVersion is version.OldestServed if it is 0.
 	ProtocolVersion atomic.Uint32
 }
 
@@ -47,7 +47,9 @@ func (*Host) SaveCredentials() error { return nil }
 func (*Host) ArchiveCredential(context.Context, *wire.Credential) error { return nil }
 
 // GetProtocolVersion implements server.Host.
-func (h *Host) GetProtocolVersion() uint32 { return max(h.ProtocolVersion.Load(), version.First) }
+func (h *Host) GetProtocolVersion() uint32 {
+	return max(h.ProtocolVersion.Load(), version.OldestServed)
+}
 
 // Restart implements server.Host.
 func (h *Host) Restart(context.Context) error {

@@ -169,12 +169,6 @@ func (f *credentialFiles) buildTLSConfig() (*tls.Config, error) {
 	return tlsConfig, nil
 }
 
-// ComputeFirstScope returns the scope that gateway had in the first release, which knew only URL and LookupURL.
-func ComputeFirstScope(gateway *config.Gateway) (uint64, error) {
-	first := &config.Gateway{Name: gateway.Name, URL: gateway.URL, LookupURL: gateway.LookupURL}
-	return computeScope(first, "", &tls.Config{})
-}
-
 // ComputeScopeWithoutFiles returns the scope of gateway, or wire.ScopeUnknown if it depends on a credential file.
 func ComputeScopeWithoutFiles(gateway *config.Gateway) (uint64, error) {
 	if gateway.KeyScope == "" && gateway.BearerTokenFile+gateway.HeadersFile+gateway.CertificateFile != "" {

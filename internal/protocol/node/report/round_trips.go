@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
@@ -14,7 +13,7 @@ import (
 // listZoneRoundTrips returns the value of NodeReport.round_trips.
 func (r *Reporter) listZoneRoundTrips() (encoded []*nodepb.ZoneRoundTrip) {
 	roundTrips := r.RoundTrips.ListRoundTrips()
-	if roundTrips == nil || !version.RoundTrips.AppliesAt(r.GetProtocolVersion()) {
+	if roundTrips == nil {
 		r.zoneRoundTrips = nil
 		return nil
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/nivara-health/quorate/internal/library/feed"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/session"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
@@ -84,11 +83,6 @@ type pageKey struct{ epoch, leafIndex uint64 }
 
 // ServeFeedRequest answers a request for the change feed or an export.
 func (f *Reader) ServeFeedRequest(r *request.Request, message *wire.FeedRequest) {
-	if !f.HasRule(version.ChangeFeed) {
-		f.Requests.Refuse(r, wire.Code_CODE_INVALID_REQUEST,
-			"the change feed and exports need protocol version %d, and the cluster has %d", version.ChangeFeed, f.GetProtocolVersion())
-		return
-	}
 	switch operation := message.GetOperation().(type) {
 	case *wire.FeedRequest_Locate:
 		f.runWhenReadable(r, func() { f.locatePosition(r, operation.Locate.GetIsEnd()) })

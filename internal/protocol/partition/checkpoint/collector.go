@@ -185,8 +185,7 @@ func (c *Collector) Advance(mayLog bool) {
 	}
 	isGrowing := c.treeSize > c.advancedSize
 	c.advancedSize = c.treeSize
-	// In protocol 1, the logged checkpoints also pace the scrub.
-	if now := c.config.Loop.GetElapsed(); (now < c.pauseEndTime || isGrowing && now < c.nextLogTime) && c.verifier.machine.GetScrubber().HasScrubSteps() {
+	if now := c.config.Loop.GetElapsed(); now < c.pauseEndTime || isGrowing && now < c.nextLogTime {
 		c.SignIfRequested()
 		return
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
 
@@ -23,14 +22,10 @@ func (d *Driver) hasPayment(operation *wire.EffectOperation) bool {
 
 // refuseEvent reports whether r is an event that it has refused, or will refuse.
 func (d *Driver) refuseEvent(r *request.Request) bool {
-	switch operation := r.GetEffectOperation(); {
-	case operation.GetAction() == wire.EffectAction_EFFECT_ACTION_ESCALATE_EVENT && !d.HasRule(version.EscalatedEvents):
-		d.Requests.Refuse(r, wire.Code_CODE_UNAVAILABLE, "no module can take the event, and an operator can only after 'quorate cluster finalize-upgrade'")
-	case operation.GetAction() == wire.EffectAction_EFFECT_ACTION_ANNOUNCE && !d.hasPayment(operation):
-		d.ConfirmLeadership(func(isConfirmed bool) { d.refuseForeignEvent(r, isConfirmed) })
-	default:
+	if operation := r.GetEffectOperation(); operation.GetAction() != wire.EffectAction_EFFECT_ACTION_ANNOUNCE || d.hasPayment(operation) {
 		return false
 	}
+	d.ConfirmLeadership(func(isConfirmed bool) { d.refuseForeignEvent(r, isConfirmed) })
 	return true
 }
 

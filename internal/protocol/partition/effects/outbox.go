@@ -3,7 +3,6 @@ package effects
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // GetConfirmedTreeSize implements executor.Outbox.
@@ -37,14 +36,10 @@ func (d *Driver) EncodePayload(intent *wire.Intent) ([]byte, error) {
 
 // ProposeResults implements executor.Outbox.
 func (d *Driver) ProposeResults(results []*wire.EffectResult) {
-	for len(results) > 0 && version.ResultBatches.AppliesAt(d.GetMachine().GetProtocolVersion()) {
+	for len(results) > 0 {
 		encoded, resultCount := wire.EncodeResultBatch(results)
 		d.ProposeDeferred(&corepb.Item{Operation: &corepb.Item_EffectResults{EffectResults: encoded}})
 		results = results[resultCount:]
-	}
-	for _, result := range results {
-		d.convertToLegacyResult(result)
-		d.ProposeDeferred(&corepb.Item{Operation: &corepb.Item_EffectResult{EffectResult: result}})
 	}
 }
 
@@ -52,9 +47,6 @@ func (d *Driver) ProposeResults(results []*wire.EffectResult) {
 func (d *Driver) GetReservedSequence(gateway string) uint64 {
 	return d.findOutbox(gateway).GetReservedSequence()
 }
-
-// HasKeyScopes implements executor.Outbox.
-func (d *Driver) HasKeyScopes() bool { return d.GetMachine().GetOutboxes().HasKeyScopes() }
 
 // ProposeScopeChange implements executor.Outbox.
 func (d *Driver) ProposeScopeChange(change *wire.ScopeChange) {
@@ -100,9 +92,4 @@ func (d *Driver) wakeReleaseWaiters() {
 		d.releaseWaiters = d.releaseWaiters[1:]
 		waiter.done(true)
 	}
-}
-
-// HasLoggedSettings implements executor.Outbox.
-func (d *Driver) HasLoggedSettings() bool {
-	return d.GetMachine().GetOutboxes().HasLoggedSettings()
 }

@@ -3,7 +3,6 @@ package effects
 import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // ListDuePayments implements executor.Outbox. It may read entries that are not released, since a look-up changes nothing
@@ -36,6 +35,5 @@ func (d *Driver) HasPaymentEvent(gateway, key string) bool {
 
 // ProposePaymentReport implements executor.Outbox.
 func (d *Driver) ProposePaymentReport(report *wire.PaymentReport) {
-	report.FailsAlone = report.FailsAlone && d.HasRule(version.KeyFailureReviews) // An earlier release does not know the field.
 	d.ProposeDeferred(&corepb.Item{Operation: &corepb.Item_PaymentReport{PaymentReport: report}})
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/policy"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/paymenthold"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
@@ -104,7 +103,7 @@ func (d *Driver) answerWhenInForce(key decisionKey, requiredIndex uint64) {
 // AttachAppliedBody logs the payment of a "resolve applied" or "resolve accepted" with it, since a loss of history can discard the intent too.
 func (d *Driver) AttachAppliedBody(r *request.Request) {
 	operation, outboxes := r.GetEffectOperation(), d.GetMachine().GetOutboxes()
-	if !policy.GetOperatorDecision(operation.GetAction()).IsPayment || !d.HasRule(version.StableDecisions) {
+	if !policy.GetOperatorDecision(operation.GetAction()).IsPayment {
 		return
 	}
 	if intent := outboxes.FindIntent(operation.Gateway, operation.Sequence, operation.Key); intent != nil {

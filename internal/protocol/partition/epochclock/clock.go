@@ -2,7 +2,7 @@
 package epochclock
 
 // A cold start sets its fence by the nodes' clocks, which may all be slow. The IDs of lost commands are then ahead of
-// the log time, and refused, until the clocks are corrected or reach them. From protocol 3, two things move the fence:
+// the log time, and refused, until the clocks are corrected or reach them. Two things move the fence:
 //
 //   - The epoch's age. A process notes at its first trusted reading when the epoch began on its monotonic clock, which no
 //     correction moves. Its first reading may follow the correction, so it also asks the other replicas.
@@ -19,7 +19,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
@@ -74,10 +73,6 @@ type epochEstimate struct {
 
 func (k *Clock) hasFence() bool { return k.GetMachine().GetDedup().GetFenceUnixNanos() != 0 }
 
-func (k *Clock) mayCorrectFence() bool {
-	return k.hasFence() && version.FenceCorrection.AppliesAt(k.GetProtocolVersion())
-}
-
 // readClocks returns the trusted and the monotonic clock at one moment.
 func (k *Clock) readClocks() (unixNanos int64, elapsed time.Duration, isValid bool) {
 	elapsed = k.Loop.GetElapsed()
@@ -104,7 +99,7 @@ func (k *Clock) hasEpochClock() bool {
 
 // GetCorrectedEpochTime returns the value of Entry.corrected_epoch_unix_nanos, which is 0 unless the fence is too early.
 func (k *Clock) GetCorrectedEpochTime() int64 {
-	if !k.mayCorrectFence() || !k.hasEpochClock() {
+	if !k.hasFence() || !k.hasEpochClock() {
 		return 0
 	}
 	corrected := k.estimate.lostUntilUnixNanos
@@ -120,7 +115,7 @@ func (k *Clock) GetCorrectedEpochTime() int64 {
 // GetEpochClockReason says why the fence may still be too early, or is empty.
 func (k *Clock) GetEpochClockReason() string {
 	const checkReason = "the partition has had a cold start, and this replica is checking its time"
-	if !k.mayCorrectFence() {
+	if !k.hasFence() {
 		return ""
 	}
 	if !k.hasEpochClock() {
@@ -144,7 +139,7 @@ func (k *Clock) awaitsEpochAge(node group.NodeID) bool {
 
 // CheckEpochClock runs at each tick, and asks whoever has not answered.
 func (k *Clock) CheckEpochClock() {
-	if !k.hasFence() || !k.hasEpochClock() || !k.mayCorrectFence() {
+	if !k.hasFence() || !k.hasEpochClock() {
 		return
 	}
 	c, now := &k.estimate, k.Loop.GetElapsed()
@@ -220,7 +215,7 @@ func (k *Clock) RepeatLostTimeWait() {
 
 // AwaitsLostTime reports whether a payment hold's period may still be too short. It does not wait for findLostTime's next retry.
 func (k *Clock) AwaitsLostTime() bool {
-	if k.Archive == nil || !k.mayCorrectFence() {
+	if k.Archive == nil || !k.hasFence() {
 		return false
 	}
 	if !k.hasEpochClock() {

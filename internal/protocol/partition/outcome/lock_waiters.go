@@ -12,7 +12,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/holds"
 	"github.com/nivara-health/quorate/internal/core/state"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/query"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 )
@@ -116,8 +115,7 @@ func (t *Table) mustRestartWait(r *request.Request, result *state.Result) bool {
 	if !result.Conflict {
 		return result.Code != wire.Code_CODE_OK && result.FullRoute == ""
 	}
-	// Below protocol 5, no outcome shows a stalled lock, and the wait of a command counts only on its home.
-	return result.IsLockStalled || result.LockedEntity == "" && r.GetCommand() != nil && !version.LockWaitAges.AppliesAt(t.GetProtocolVersion())
+	return result.IsLockStalled
 }
 
 // RetryAfterConflict resumes r once lockedEntity is unlocked or, if that is empty, after a random delay.
@@ -170,8 +168,7 @@ func (t *Table) ListAwaitedEntities() (entities []string) {
 // WakeBehindOutcome takes an attempt of this home whose outcome is queued for the log. The first commands that wait for
 // its locks join that entry, unless a query or a send waits too: those run only at the end of an entry.
 func (t *Table) WakeBehindOutcome(attemptNumber uint64) {
-	// Below protocol 5, nothing shows that a send waits.
-	if len(t.lockWaiters.entities) == 0 || !t.IsLeading() || !t.HasRule(version.LockWaitAges) {
+	if len(t.lockWaiters.entities) == 0 || !t.IsLeading() {
 		return
 	}
 	held := t.GetMachine().GetHolds().FindHold(holds.AttemptID{Home: t.ID, Number: attemptNumber})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
@@ -114,10 +113,10 @@ func (h *Holds) CompleteHolds(outboxes []*wire.OutboxState, getStableOutbox func
 		loss, isHeld := h.GetMachine().GetLostHistory().FindPossibleLoss(hold.Gateway)
 		hold.IsArchiveUnchecked = !hold.IsForPeer && (!h.checkArchivedLoss() || h.Clock.AwaitsLostTime())
 		// The machine executes a release before it commits, and no longer has the causes then.
-		if hold.IsReleasable = h.canReleaseHolds(); isHeld || len(hold.Causes) == 0 {
+		if isHeld || len(hold.Causes) == 0 {
 			hold.Causes = h.listHoldCauses(loss)
 		}
-		hold.CanSaveListing = h.HasRule(version.StoredListings)
+		hold.IsReleasable, hold.CanSaveListing = true, true // A node of the fifth release requires IsReleasable.
 		if slices.Contains(hold.Causes, string(config.HoldCauseUnreadableHistory)) && hold.Gateway != config.PlaceholderGateway {
 			hold.NeedsStatement = hold.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING
 		}
@@ -142,11 +141,6 @@ func (h *Holds) coverPendingIntents(hold *wire.PaymentHold) {
 	})
 }
 
-// canReleaseHolds reports whether the next entry has a protocol with manual holds.
-func (h *Holds) canReleaseHolds() bool {
-	return h.HasRule(version.ManualHolds)
-}
-
 // AddToStatus also adds the held outboxes that have never had an intent.
 func (h *Holds) AddToStatus(status *wire.PartitionStatus) {
 	for _, hold := range h.List {
@@ -163,15 +157,6 @@ func (h *Holds) AddToStatus(status *wire.PartitionStatus) {
 		}
 		status.Outboxes[index].Hold = hold.CloneVT()
 	}
-}
-
-// ListCurrentHolds returns none under protocol version 1, which cannot release one.
-func (h *Holds) ListCurrentHolds() []*wire.PaymentHold {
-	holds := h.ListPaymentHolds()
-	if len(holds) > 0 && !h.HasRule(version.PaymentMatching) {
-		return nil
-	}
-	return holds
 }
 
 // RefuseForMatching reports whether it has refused r.
@@ -193,13 +178,6 @@ func (h *Holds) RefuseForMatching(r *request.Request) bool {
 			"the payments of gateway %s have not been matched yet",
 			operation.Gateway,
 		)
-	case action == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && h.wouldEndForPendingIntents(operation.Gateway):
-		h.Requests.Refuse(r, wire.Code_CODE_INVALID_REQUEST, "gateway %s has pending intents that lost history may have "+
-			"paid; repeat this once they are settled, or after 'quorate cluster finalize-upgrade'", operation.Gateway)
-	// A node of an earlier build would match against records of the archive that this build does not write.
-	case action == wire.EffectAction_EFFECT_ACTION_MATCH && !h.canReleaseHolds() &&
-		(h.IsHoldingPayments() || !version.PaymentMatching.AppliesAt(h.GetProtocolVersion())):
-		h.Requests.Refuse(r, wire.Code_CODE_INVALID_REQUEST, "the hold can end only after 'quorate cluster finalize-upgrade'")
 	// Without the gateway's request_timeout, the period of this leader's hold can end before the last lost call.
 	case operation.GetMatching().GetChangeManualHold().GetHold().GetStage() == wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE &&
 		!h.isConfigured(operation.Gateway):
@@ -209,13 +187,4 @@ func (h *Holds) RefuseForMatching(r *request.Request) bool {
 		return false
 	}
 	return true
-}
-
-// wouldEndForPendingIntents reports whether ending the reconciliation of gateway
-// would let pending intents be sent without a look-up, as it does before protocol 3.
-func (h *Holds) wouldEndForPendingIntents(gateway string) bool {
-	return !h.HasRule(version.CausePeriods) &&
-		slices.ContainsFunc(h.GetMachine().GetOutboxes().ListOutboxes(), func(outbox *wire.OutboxState) bool {
-			return outbox.Gateway == gateway && outbox.ReconcileSinceUnixNanos != 0 && outbox.PendingCount > 0
-		})
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/state"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
@@ -45,7 +44,7 @@ type Tracker struct {
 // TrackSlowQuery takes a request that now waits for attempt.
 func (t *Tracker) TrackSlowQuery(r *request.Request, attempt uint64) {
 	query, now := r.GetQuery(), t.Loop.GetElapsed()
-	if query == nil || query.IndexInputs != nil || now-r.Arrival < request.Timeout/2 || !version.LockPriorities.AppliesAt(t.GetMachine().GetProtocolVersion()) {
+	if query == nil || query.IndexInputs != nil || now-r.Arrival < request.Timeout/2 {
 		return
 	}
 	t.forgetStalledQueries()

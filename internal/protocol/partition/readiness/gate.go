@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
@@ -84,7 +85,7 @@ func (g *Gate) getUnreadyReason() string {
 // maxListedPeers bounds the partitions that a message names.
 const maxListedPeers = 8
 
-// GetUnreadableReason says why the state may hold half of a transaction, or lack archived entries or a reference version, or is empty.
+// GetUnreadableReason says why the state may hold half of a transaction, or lack archived entries, a reference version or version.Serving, or is empty.
 func (g *Gate) GetUnreadableReason() string {
 	if reason := g.ColdStart.GetColdStartReason(); reason != "" {
 		return reason
@@ -92,6 +93,9 @@ func (g *Gate) GetUnreadableReason() string {
 	if peers := g.GetMachine().GetChannels().ListUnconfirmedPeers(); len(peers) > 0 && !g.GetMachine().GetChannels().IsHalted() {
 		return fmt.Sprintf("the partition has had a cold start and waits for %d partitions, including %v, to confirm that no transaction was lost",
 			len(peers), peers[:min(len(peers), maxListedPeers)])
+	}
+	if stored := g.GetMachine().GetProtocolVersion(); stored != 0 && version.Serving.BeginsBetween(stored, g.GetProtocolVersion()) && !g.GetMachine().GetChannels().IsHalted() {
+		return fmt.Sprintf("the partition has protocol version %d, and waits for its first entry of version %d", stored, g.GetProtocolVersion())
 	}
 	// A deposed leader takes its successor's messages for a mismatch, in an entry that never commits.
 	if g.GetMachine().GetChannels().IsHalted() && g.Committed.HaltReason == "" {

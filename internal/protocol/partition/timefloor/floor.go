@@ -19,7 +19,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
@@ -148,9 +147,8 @@ func (f *Floor) BeginFloorCollection(term uint64, onEnd func()) {
 }
 
 func (f *Floor) isCollectionRequired() bool {
-	// Below that rule, a replica may run a build that would not reply.
 	// Without a stamped entry there is no module, so no query has run.
-	return f.HasRule(version.TimeFloors) && f.GetMachine().GetLogUnixNanos() != 0
+	return f.GetMachine().GetLogUnixNanos() != 0
 }
 
 // RequestFloorsEarly follows the election in term, so that distant voters report while its first entry commits. A voter

@@ -4,14 +4,10 @@
 package versiongate
 
 import (
-	"fmt"
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/modules"
-	"github.com/nivara-health/quorate/internal/library/schema"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
@@ -23,13 +19,6 @@ type Gate struct {
 	ColdStart *coldstart.Check
 
 	lost *lostDeployments
-	// featureErrors caches checkFeatures.
-	featureErrors map[featureKey]error
-}
-
-type featureKey struct {
-	codeHash        execution.CodeHash
-	protocolVersion uint32
 }
 
 // RefuseCommand reports whether it has refused r. The retry of a command that has run keeps its answer.
@@ -39,21 +28,9 @@ func (g *Gate) RefuseCommand(r *request.Request) bool {
 	}
 	var err error
 	if bars := g.listBars(); len(bars) > 0 {
-		err = g.checkVersions(r.GetCommand().Module, true, func(active *modules.Version) error { return checkBars(bars, active) })
-	}
-	if err == nil && !g.hasAllFeatures() {
-		err = g.checkVersions(r.GetCommand().Module, true, g.checkFeatures)
+		err = g.checkVersions(r.GetCommand().Module, func(active *modules.Version) error { return checkBars(bars, active) })
 	}
 	return err != nil && !g.GetMachine().HasEarlierResult(r.GetCommand()) && g.refuseRequest(r, err)
-}
-
-// RefuseQuery reports whether it has refused r. A barred version may read, since the kept rows are its own.
-func (g *Gate) RefuseQuery(r *request.Request) bool {
-	if g.hasAllFeatures() {
-		return false
-	}
-	err := g.checkVersions(r.GetQuery().GetModule(), false, g.checkFeatures)
-	return err != nil && g.refuseRequest(r, err)
 }
 
 func (g *Gate) refuseRequest(r *request.Request, err error) bool {
@@ -62,8 +39,8 @@ func (g *Gate) refuseRequest(r *request.Request, err error) bool {
 }
 
 // checkVersions returns the first error of check for the active version of module, or for one that it can call, also
-// indirectly. With followsSends, that includes those that it can send to, since nothing refuses a send once it has committed.
-func (g *Gate) checkVersions(module string, followsSends bool, check func(*modules.Version) error) error {
+// indirectly. That includes those that it can send to, since nothing refuses a send once it has committed.
+func (g *Gate) checkVersions(module string, check func(*modules.Version) error) error {
 	names := append(make([]string, 0, 8), module)
 	for index := 0; index < len(names); index++ {
 		active := g.GetMachine().GetModules().GetActiveVersion(names[index])
@@ -79,31 +56,10 @@ func (g *Gate) checkVersions(module string, followsSends bool, check func(*modul
 			}
 		}
 		for _, target := range active.Manifest.Targets {
-			if followsSends && !slices.Contains(names, target.Module) {
+			if !slices.Contains(names, target.Module) {
 				names = append(names, target.Module)
 			}
 		}
 	}
 	return nil
-}
-
-func (g *Gate) hasAllFeatures() bool {
-	return version.DeploymentFeatureChecks.AppliesAt(g.GetMachine().GetProtocolVersion())
-}
-
-// checkFeatures repeats the check of a deployment, which the nodes of an earlier release do not make.
-func (g *Gate) checkFeatures(active *modules.Version) error {
-	key := featureKey{active.CodeHash, max(g.GetMachine().GetProtocolVersion(), version.First)}
-	if err, isCached := g.featureErrors[key]; isCached {
-		return err
-	}
-	artifact, err := g.GetMachine().GetModules().ReadArtifact(active)
-	if err != nil {
-		return fmt.Errorf("read the artifact of module %s: %w", active.Manifest.Module, err)
-	}
-	if g.featureErrors == nil {
-		g.featureErrors = map[featureKey]error{}
-	}
-	g.featureErrors[key] = schema.CheckProtocolFeatures(active.Manifest, execution.ReadsCaller(artifact), key.protocolVersion)
-	return g.featureErrors[key]
 }
