@@ -168,8 +168,6 @@ type NodeStatus struct {
 	ID       string   `json:"id"`
 	URL      string   `json:"url"`
 	Liveness Liveness `json:"liveness"`
-	// RelievedAtBusyPercent is the use of the node's processors when it last gave up work by load, or 0.
-	RelievedAtBusyPercent int `json:"relieved_at_busy_percent,omitempty"`
 }
 
 // GroupStatus lists the nodes of a Raft group.

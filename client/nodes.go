@@ -38,8 +38,6 @@ type NodePlacement struct {
 	ReplicaCount int `json:"replica_count"`
 	// LeaderCount is the number of partitions whose preferred leader the node is.
 	LeaderCount int `json:"leader_count"`
-	// RelievedAtBusyPercent is the use of the node's processors when it last gave up work by load, or 0.
-	RelievedAtBusyPercent int `json:"relieved_at_busy_percent,omitempty"`
 }
 
 // ReplicaMove is a replacement of one replica that is in progress.

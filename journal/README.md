@@ -132,7 +132,8 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [node-identity-and-connections](node-identity-and-connections.md): Connections, clones and URLs
 - [placement](placement.md): Moving replicas, and gossip at 300 nodes
 - [zone-healing](zone-healing.md): Healing a lost zone
-- [load-placement](load-placement.md): Placement by load
+- [load-placement](load-placement.md): The first placement by load
+- [leader-placement](leader-placement.md): Placing leaders by their work
 - [hot-leader](hot-leader.md): Taking work off a hot leader
 - [leader-latency](leader-latency.md): Judging a leader by its commits and its node's delay
 - [region-latency](region-latency.md): Latency across three regions

@@ -1,5 +1,7 @@
 # Placement by load
 
+[One controller](leader-placement.md) has since replaced these rules.
+
 ## Problem
 
 Balancing counted replicas and leaders ([placement.md](placement.md)). One partition of 64 has a tenth of all commands, a leader needs two to three

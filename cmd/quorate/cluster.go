@@ -39,6 +39,7 @@ type clusterCreateCommand struct {
 	Config    string   `required:"" xor:"nodes" type:"existingfile" placeholder:"FILE" help:"JSON specification of the cluster, instead of all other flags."`
 	NodeURL   []string `required:"" xor:"nodes" placeholder:"URL" help:"URLs of the nodes n1, n2 and so on, such as https://10.0.0.1:7100. http is allowed only on loopback."`
 	NodeZone  []string `placeholder:"NAME" help:"The zone of each of --node-url."`
+	ZoneOrder []string `placeholder:"NAME" help:"Distant zones, from the best for the leaders to the worst. Without it, replicas move once the nodes have measured that."`
 	replicationFlags
 	GatewayURL            string `placeholder:"URL" help:"URL that receives each effect. Without it the cluster has no gateway."`
 	GatewayBulkURL        string `placeholder:"URL" help:"URL that receives many effects in one call."`
@@ -90,7 +91,7 @@ func (c *clusterCreateCommand) createFromFlags() error {
 		return err
 	}
 	return c.createCluster(provision.ClusterOptions{
-		NodeURLs: c.NodeURL, NodeZones: c.NodeZone, PartitionCount: options.PartitionCount, ReplicaCount: options.ReplicaCount,
+		NodeURLs: c.NodeURL, NodeZones: c.NodeZone, ZoneOrder: c.ZoneOrder, PartitionCount: options.PartitionCount, ReplicaCount: options.ReplicaCount,
 		DedupRetention: options.DedupRetention, ReplaceAfter: options.ReplaceAfter, PreferredZone: options.PreferredZone, Gateways: gateways,
 		Archive: archive, Backup: config.Backup{BlobStore: backups.BlobStore},
 	})

@@ -30,9 +30,6 @@ func (c *clusterNodesCommand) Run(ctx context.Context) error {
 				node.LeaderCount, cmp.Or(node.Liveness, client.LivenessUnknown))
 		}
 		err = nodes.Flush()
-		for _, node := range list.Nodes {
-			printRelief(node.ID, node.RelievedAtBusyPercent)
-		}
 		for _, move := range list.Moves {
 			fmt.Printf("Group %s is moving from %s to %s.\n", move.Group, move.From, move.To)
 		}

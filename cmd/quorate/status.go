@@ -81,9 +81,6 @@ func printStatus(status *client.Status, isLocal bool) error {
 	printAwaitedPartitions(status.AwaitedPartitions)
 	printArchiveLocations(status.ArchiveLocations)
 	printZones(status.Zones)
-	for _, node := range status.Nodes {
-		printRelief(node.ID, node.RelievedAtBusyPercent)
-	}
 	if !isLocal {
 		printActivations(status.Activations)
 	}
@@ -105,12 +102,6 @@ func printArchiveLocations(locations []client.ArchiveLocation) {
 			fmt.Printf(": %s", location.Detail)
 		}
 		fmt.Println(".")
-	}
-}
-
-func printRelief(node string, busyPercent int) {
-	if busyPercent > 0 {
-		fmt.Printf("%s has given up work by load, last at %d%% of its processors.\n", node, busyPercent)
 	}
 }
 

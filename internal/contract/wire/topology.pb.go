@@ -240,10 +240,6 @@ type TopologyNode struct {
 	Url   string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
 	Zone  string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	State NodeState              `protobuf:"varint,4,opt,name=state,proto3,enum=quorate.v1.NodeState" json:"state,omitempty"`
-	// The use of the node's processors when it last gave up work by load. Unless it is 0, balancing by count gives it none.
-	RelievedAtBusyPercent uint32 `protobuf:"varint,100,opt,name=relieved_at_busy_percent,json=relievedAtBusyPercent,proto3" json:"relieved_at_busy_percent,omitempty"`
-	// The node has received work by load, so balancing by count takes none from it.
-	ReceivedLoad bool `protobuf:"varint,101,opt,name=received_load,json=receivedLoad,proto3" json:"received_load,omitempty"`
 	// From protocol 4. A partition is led by a node with the least rank among its voters, unless load forbids that.
 	LeaderRank uint32 `protobuf:"varint,10,opt,name=leader_rank,json=leaderRank,proto3" json:"leader_rank,omitempty"`
 	// Set while the node answers more slowly than the others of its rank.
@@ -310,20 +306,6 @@ func (x *TopologyNode) GetState() NodeState {
 	return NodeState_NODE_STATE_ACTIVE
 }
 
-func (x *TopologyNode) GetRelievedAtBusyPercent() uint32 {
-	if x != nil {
-		return x.RelievedAtBusyPercent
-	}
-	return 0
-}
-
-func (x *TopologyNode) GetReceivedLoad() bool {
-	if x != nil {
-		return x.ReceivedLoad
-	}
-	return false
-}
-
 func (x *TopologyNode) GetLeaderRank() uint32 {
 	if x != nil {
 		return x.LeaderRank
@@ -348,6 +330,8 @@ type GroupPlacement struct {
 	CancelledNodes []uint32 `protobuf:"varint,3,rep,packed,name=cancelled_nodes,json=cancelledNodes,proto3" json:"cancelled_nodes,omitempty"`
 	// The last node of target if it is to replicate without a vote, or else 0. From protocol 4.
 	NonVoter uint32 `protobuf:"varint,20,opt,name=non_voter,json=nonVoter,proto3" json:"non_voter,omitempty"`
+	// The voter that should lead while those before it in target are silent, or else 0.
+	ActingLeader uint32 `protobuf:"varint,40,opt,name=acting_leader,json=actingLeader,proto3" json:"acting_leader,omitempty"`
 	// From protocol 6. The partitions that are not in the placement table follow all that are.
 	State         GroupState `protobuf:"varint,30,opt,name=state,proto3,enum=quorate.v1.GroupState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -408,6 +392,13 @@ func (x *GroupPlacement) GetCancelledNodes() []uint32 {
 func (x *GroupPlacement) GetNonVoter() uint32 {
 	if x != nil {
 		return x.NonVoter
+	}
+	return 0
+}
+
+func (x *GroupPlacement) GetActingLeader() uint32 {
+	if x != nil {
+		return x.ActingLeader
 	}
 	return 0
 }
@@ -491,23 +482,22 @@ const file_internal_contract_wire_topology_proto_rawDesc = "" +
 	"quorate.v1\"n\n" +
 	"\bTopology\x12.\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x18.quorate.v1.TopologyNodeR\x05nodes\x122\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1a.quorate.v1.GroupPlacementR\x06groups\"\xb3\x02\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1a.quorate.v1.GroupPlacementR\x06groups\"\xe1\x01\n" +
 	"\fTopologyNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
-	"\x05state\x18\x04 \x01(\x0e2\x15.quorate.v1.NodeStateR\x05state\x127\n" +
-	"\x18relieved_at_busy_percent\x18d \x01(\rR\x15relievedAtBusyPercent\x12#\n" +
-	"\rreceived_load\x18e \x01(\bR\freceivedLoad\x12\x1f\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x15.quorate.v1.NodeStateR\x05state\x12\x1f\n" +
 	"\vleader_rank\x18\n" +
 	" \x01(\rR\n" +
 	"leaderRank\x12A\n" +
-	"\x0eleader_penalty\x18\x8c\x01 \x01(\x0e2\x19.quorate.v1.LeaderPenaltyR\rleaderPenalty\"\xb8\x01\n" +
+	"\x0eleader_penalty\x18\x8c\x01 \x01(\x0e2\x19.quorate.v1.LeaderPenaltyR\rleaderPenaltyJ\x04\bd\x10eJ\x04\be\x10f\"\xdd\x01\n" +
 	"\x0eGroupPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x16\n" +
 	"\x06target\x18\x02 \x03(\rR\x06target\x12'\n" +
 	"\x0fcancelled_nodes\x18\x03 \x03(\rR\x0ecancelledNodes\x12\x1b\n" +
-	"\tnon_voter\x18\x14 \x01(\rR\bnonVoter\x12,\n" +
+	"\tnon_voter\x18\x14 \x01(\rR\bnonVoter\x12#\n" +
+	"\racting_leader\x18( \x01(\rR\factingLeader\x12,\n" +
 	"\x05state\x18\x1e \x01(\x0e2\x16.quorate.v1.GroupStateR\x05state\"\x80\x01\n" +
 	"\n" +
 	"NodeChange\x12,\n" +

@@ -59,8 +59,6 @@ func (m *TopologyNode) CloneVT() *TopologyNode {
 	r.Url = m.Url
 	r.Zone = m.Zone
 	r.State = m.State
-	r.RelievedAtBusyPercent = m.RelievedAtBusyPercent
-	r.ReceivedLoad = m.ReceivedLoad
 	r.LeaderRank = m.LeaderRank
 	r.LeaderPenalty = m.LeaderPenalty
 	if len(m.unknownFields) > 0 {
@@ -80,6 +78,7 @@ func (m *GroupPlacement) CloneVT() *GroupPlacement {
 	}
 	r := new(GroupPlacement)
 	r.NonVoter = m.NonVoter
+	r.ActingLeader = m.ActingLeader
 	r.State = m.State
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -224,25 +223,6 @@ func (m *TopologyNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.ReceivedLoad {
-		i--
-		if m.ReceivedLoad {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xa8
-	}
-	if m.RelievedAtBusyPercent != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelievedAtBusyPercent))
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.LeaderRank != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRank))
 		i--
@@ -304,6 +284,13 @@ func (m *GroupPlacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ActingLeader != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActingLeader))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
@@ -487,12 +474,6 @@ func (m *TopologyNode) SizeVT() (n int) {
 	if m.LeaderRank != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderRank))
 	}
-	if m.RelievedAtBusyPercent != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelievedAtBusyPercent))
-	}
-	if m.ReceivedLoad {
-		n += 3
-	}
 	if m.LeaderPenalty != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderPenalty))
 	}
@@ -532,6 +513,9 @@ func (m *GroupPlacement) SizeVT() (n int) {
 	}
 	if m.State != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	if m.ActingLeader != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActingLeader))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -827,45 +811,6 @@ func (m *TopologyNode) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelievedAtBusyPercent", wireType)
-			}
-			m.RelievedAtBusyPercent = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RelievedAtBusyPercent |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 101:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedLoad", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReceivedLoad = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderPenalty", wireType)
@@ -1198,6 +1143,25 @@ func (m *GroupPlacement) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.State |= GroupState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActingLeader", wireType)
+			}
+			m.ActingLeader = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActingLeader |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1642,45 +1606,6 @@ func (m *TopologyNode) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelievedAtBusyPercent", wireType)
-			}
-			m.RelievedAtBusyPercent = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RelievedAtBusyPercent |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 101:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedLoad", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReceivedLoad = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderPenalty", wireType)
@@ -2013,6 +1938,25 @@ func (m *GroupPlacement) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.State |= GroupState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActingLeader", wireType)
+			}
+			m.ActingLeader = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActingLeader |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

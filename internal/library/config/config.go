@@ -62,6 +62,8 @@ type Cluster struct {
 	TenantRequestsPerSecond int `json:"tenant_requests_per_second,omitempty"`
 	// PreferredZone, if set, has the leaders unless it is down, overloaded, or 100 ms slower than another zone.
 	PreferredZone string `json:"preferred_zone,omitempty"`
+	// ZoneOrder, if set, lists all zones of a new cluster from the best for its leaders to the worst. Measured round trips replace it.
+	ZoneOrder []string `json:"zone_order,omitempty"`
 	// DisableBalancing keeps replicas and preferred leaders where they are, unless a node is
 	// dead or drained. It is off by default; set it for a hand-made placement (journal/placement.md).
 	DisableBalancing bool `json:"disable_balancing,omitempty"`

@@ -68,6 +68,30 @@ func (c *Cluster) CheckPreferredZone() error {
 	return nil
 }
 
+// GetZoneRank returns the index of zone in ZoneOrder, or 0 if it is not there.
+func (c *Cluster) GetZoneRank(zone string) uint32 {
+	return uint32(max(slices.Index(c.ZoneOrder, zone), 0))
+}
+
+// CheckZoneOrder requires that Nodes lists all nodes, like CheckPreferredZone.
+func (c *Cluster) CheckZoneOrder() error {
+	if len(c.ZoneOrder) == 0 {
+		return nil
+	}
+	var zones []string
+	for _, peer := range c.Nodes {
+		zones = append(zones, peer.Zone)
+	}
+	slices.Sort(zones)
+	if zones = slices.Compact(zones); !slices.Equal(zones, slices.Sorted(slices.Values(c.ZoneOrder))) || zones[0] == "" {
+		return fmt.Errorf("zone_order is %q, expected each of the nodes' zones once: %q", c.ZoneOrder, zones)
+	}
+	if c.PreferredZone != "" && c.PreferredZone != c.ZoneOrder[0] {
+		return fmt.Errorf("zone_order begins with %q, expected the preferred_zone %q", c.ZoneOrder[0], c.PreferredZone)
+	}
+	return nil
+}
+
 func (c *Cluster) validateNodes() error {
 	if len(c.Nodes) < 1 || len(c.Nodes) > MaxNodeCount {
 		return fmt.Errorf("nodes has %d entries, expected 1 to %d", len(c.Nodes), MaxNodeCount)

@@ -218,7 +218,7 @@ func (i *instance) startNode() error {
 		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger, ProcessorCount: runtime.GOMAXPROCS(0),
 		SetPeers: func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
 		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,
-		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(),
+		ReadIdleShare: newIdleShareReader(), ReadCPUUsage: newCPUUsageReader(),
 		ReadDiskUsage:         newDiskUsageReader(i.config.DataDirectory, i.store.SumRetainedLogBytes),
 		GetAbsenceCount:       i.transport.GetAbsenceCount,
 		GetArchiveLeaseExpiry: i.successors.GetLeaseExpiry, IsAwaitingArchiveCheck: i.successors.IsAwaitingCheck,

@@ -40,6 +40,7 @@ type ClusterOptions struct {
 	NodeZones      []string
 	ReplaceAfter   time.Duration
 	PreferredZone  string
+	ZoneOrder      []string
 	PartitionCount int
 	ReplicaCount   int
 	DedupRetention time.Duration
@@ -182,6 +183,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		ProtocolVersion: version.Supported.Newest,
 		ReplaceAfter:    config.Duration(options.ReplaceAfter),
 		PreferredZone:   options.PreferredZone,
+		ZoneOrder:       options.ZoneOrder,
 	}
 	cluster.OIDC, cluster.TenantRequestsPerSecond = options.OIDC, options.TenantRequestsPerSecond
 	for index, url := range options.NodeURLs {
@@ -204,7 +206,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	}
 	cluster.PredecessorRequestTimeout = options.PredecessorRequestTimeout
 	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
-	return cluster, cmp.Or(cluster.Validate(), cluster.CheckPreferredZone())
+	return cluster, cmp.Or(cluster.Validate(), cluster.CheckPreferredZone(), cluster.CheckZoneOrder())
 }
 
 func buildNodes(cluster *config.Cluster, token string, options *ClusterOptions) (nodes []*config.Node, err error) {

@@ -21,6 +21,7 @@ type specification struct {
 	DedupRetention config.Duration  `json:"dedup_retention"`
 	ReplaceAfter   config.Duration  `json:"replace_after"`
 	PreferredZone  string           `json:"preferred_zone"`
+	ZoneOrder      []string         `json:"zone_order"`
 	DataDirectory  string           `json:"data_directory"`
 	Gateways       []config.Gateway `json:"gateways"`
 	Archive        config.Archive   `json:"archive"`
@@ -52,7 +53,7 @@ func parseSpecification(content []byte) (ClusterOptions, error) {
 	options := ClusterOptions{
 		PartitionCount: source.PartitionCount, ReplicaCount: source.ReplicaCount, Gateways: source.Gateways, Archive: source.Archive, Backup: source.Backup,
 		DedupRetention: time.Duration(source.DedupRetention), ReplaceAfter: time.Duration(source.ReplaceAfter), PreferredZone: source.PreferredZone,
-		OIDC: source.OIDC, TenantRequestsPerSecond: source.TenantRequestsPerSecond,
+		ZoneOrder: source.ZoneOrder, OIDC: source.OIDC, TenantRequestsPerSecond: source.TenantRequestsPerSecond,
 	}
 	for _, node := range source.Nodes {
 		options.NodeURLs, options.NodeZones = append(options.NodeURLs, node.URL), append(options.NodeZones, node.Zone)
@@ -84,6 +85,7 @@ func (s *specification) checkGivenValues(document *jsonfile.Document) error {
 		isZero bool
 	}{
 		{"dedup_retention", s.DedupRetention == 0}, {"replace_after", s.ReplaceAfter == 0},
+		{"zone_order", len(s.ZoneOrder) == 0},
 		{"data_directory", s.DataDirectory == ""}, {"oidc", s.OIDC == config.OIDC{}}, {"tenant_requests_per_second", s.TenantRequestsPerSecond == 0},
 		{"archive.url", s.Archive.URL == ""}, {"archive.key_file", s.Archive.KeyFile == ""},
 		{"backup", !s.Backup.IsEnabled()}, {"backup.key_file", s.Backup.KeyFile == ""}, {"backup.interval", s.Backup.Interval == 0},

@@ -44,7 +44,7 @@ func (s *Server) getNodes(_ http.ResponseWriter, r *http.Request) (any, *problem
 			ID: formatNode(node.Id), NodeAddress: client.NodeAddress{URL: node.Url, Zone: node.Zone},
 			State:        client.NodeState(strings.ToLower(strings.TrimPrefix(node.State.String(), "NODE_STATE_"))),
 			ReplicaCount: topology.CountReplicas(current, node.Id), Liveness: s.getLiveness(node.Id),
-			LeaderCount: topology.CountLeaders(current, node.Id), RelievedAtBusyPercent: int(node.RelievedAtBusyPercent),
+			LeaderCount: topology.CountLeaders(current, node.Id),
 		}
 	})}
 	for _, move := range topology.ListMoves(current) {

@@ -14,7 +14,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
-	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
 // getStatusTimeout bounds the wait for all groups, which are asked at once. A request takes a round trip
@@ -78,12 +77,7 @@ func listAwaitedPartitions(reports []*wire.PartitionStatus) []int {
 }
 
 func (s *Server) getNodeStatus(node *wire.NodeDescription) client.NodeStatus {
-	status := client.NodeStatus{ID: formatNode(node.Id), URL: node.Url, Liveness: s.getLiveness(node.Id)}
-	if loaded := s.backend.GetCatalog(); loaded != nil {
-		recorded := topology.FindNode(loaded.GetWireCatalog().GetTopology(), node.Id)
-		status.RelievedAtBusyPercent = int(recorded.GetRelievedAtBusyPercent())
-	}
-	return status
+	return client.NodeStatus{ID: formatNode(node.Id), URL: node.Url, Liveness: s.getLiveness(node.Id)}
 }
 
 func (s *Server) getLiveness(id uint32) client.Liveness {

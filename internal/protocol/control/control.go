@@ -38,8 +38,6 @@ type Config struct {
 	// PublishCatalog receives each committed catalog, encoded. It must not block.
 	PublishCatalog func(encoded []byte)
 	Logger         *slog.Logger
-	// LoadSettleCount, unless it is 0, replaces topology.DefaultSettleCount.
-	LoadSettleCount int
 }
 
 // Control implements group.Application and group.Service.

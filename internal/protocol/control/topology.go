@@ -67,9 +67,8 @@ type placementState struct {
 	reportTicks   map[uint32]int
 	blocksRemoval map[uint32]bool
 	groups        map[int]GroupReport
-	loads         *topology.LoadHistory
+	loads         topology.Loads
 	zones         *topology.ZoneHistory
-	capacities    topology.Capacities
 	// lastOutcome is that of the last round.
 	lastOutcome topology.Outcome
 	distances   topology.Distances
@@ -91,9 +90,7 @@ func (c *Control) RecordReport(from group.NodeID, groups []GroupReport, load *to
 		}
 		p.reportTicks[uint32(from)], p.blocksRemoval[uint32(from)] = p.tickCount, blocksRemoval
 		if load != nil {
-			load.Delay = p.delays.GetLatestDelay(uint32(from))
-			p.capacities.RecordReport(uint32(from), *load)
-			p.loads.RecordReport(uint32(from), *load, p.tickCount/int(ReportInterval/planInterval))
+			p.loads.RecordReport(uint32(from), *load)
 		}
 		for _, report := range groups {
 			if known := p.groups[report.Index]; report.Term >= known.Term || p.tickCount-known.tick > silentTicks {
@@ -138,8 +135,7 @@ func (c *Control) advancePlacement() {
 	if c.placement == nil {
 		c.placement = &placementState{reportTicks: map[uint32]int{}, blocksRemoval: map[uint32]bool{}, groups: map[int]GroupReport{}}
 		c.placement.topologyLogIndex = c.machine.catalog.LogIndex
-		c.placement.loads = topology.NewLoadHistory(cmp.Or(c.config.LoadSettleCount, topology.DefaultSettleCount))
-		c.placement.zones, c.placement.capacities = topology.NewZoneHistory(c.getDeadTicks()), topology.Capacities{}
+		c.placement.zones = topology.NewZoneHistory(c.getDeadTicks())
 		c.schedulePlan(c.placement)
 	}
 	p, current := c.placement, c.machine.catalog.Topology
@@ -188,7 +184,7 @@ func (c *Control) planMoves(p *placementState) {
 	next := c.machine.catalog.Topology.CloneVT()
 	observation := topology.Observation{
 		GetLiveness: c.getLiveness, Groups: make([]*topology.GroupReport, len(next.Groups)),
-		DisableBalancing: c.config.Cluster.DisableBalancing, Loads: p.loads, BlocksRemoval: p.blocksRemoval, Capacities: p.capacities,
+		DisableBalancing: c.config.Cluster.DisableBalancing, Loads: &p.loads, BlocksRemoval: p.blocksRemoval,
 		Delays: &p.delays, Zones: p.zones, Distances: &p.distances,
 	}
 	p.distances.PreferredZone = c.config.Cluster.PreferredZone
@@ -221,7 +217,9 @@ func (c *Control) planMoves(p *placementState) {
 		c.logMove("moving a replica", move)
 	}
 	for _, move := range outcome.LeaderMoves {
-		leaderMovedByLoadStep.Record()
+		if move.Reason == topology.ReasonLoad {
+			leaderMovedByLoadStep.Record()
+		}
 		c.logMove("moving a leader", move)
 	}
 	if !proto.Equal(next, c.machine.catalog.Topology) {

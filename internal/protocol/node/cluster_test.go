@@ -24,6 +24,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
+	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
 const simulatedTimeout = time.Minute
@@ -56,8 +57,8 @@ type machine struct {
 	// archiveLeaseExpiry is an uptime. If it is 0 at the start of the process, the node needs no lease.
 	archiveLeaseExpiry     time.Duration
 	isAwaitingArchiveCheck bool
-	// readCPUShares is that of node.Config at the start of the process.
-	readCPUShares func() (busyShare, processShare float64)
+	// readCPUUsage is that of node.Config at the start of the process.
+	readCPUUsage func() topology.CPUUsage
 }
 
 // testCluster has five nodes. Nodes 1 to 3 host partition 0, nodes 2 to 4 host
@@ -153,7 +154,7 @@ func (m *machine) startProcess() {
 		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
 		GatewayClient: simgateway.New(c.scheduler), OnFault: m.reportFault, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
 		GetArchiveCheckDuration: c.getArchiveCheckDuration,
-		IsAwaitingArchiveCheck:  func() bool { return m.isAwaitingArchiveCheck }, Archive: archive, Backups: c.backups, ReadCPUShares: m.readCPUShares,
+		IsAwaitingArchiveCheck:  func() bool { return m.isAwaitingArchiveCheck }, Archive: archive, Backups: c.backups, ReadCPUUsage: m.readCPUUsage,
 	})
 	require.NoError(c.t, err)
 	m.Start()

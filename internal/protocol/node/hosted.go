@@ -48,7 +48,7 @@ func (n *Node) createGroup(entry *directory.Entry, isFounder bool) *directory.Ho
 			Cluster: n.config.Cluster, Loop: applyLoop, Store: state, Replica: hosted.Replica, MinProtocolVersion: n.getMinProtocolVersion(),
 			VerifyArtifact: n.config.VerifyArtifact, VerifyLoop: n.config.Runtime.NewLoop("verify"),
 			Partitions: n.router, PublishCatalog: n.publishCatalog, Logger: n.config.Logger,
-			LoadSettleCount: n.config.LoadSettleCount, ReadTrustedClock: n.guard.ReadTrustedClock,
+			ReadTrustedClock: n.guard.ReadTrustedClock,
 		})
 		hosted.Application, hosted.Service, hosted.Control = application, application, application
 		return hosted

@@ -91,13 +91,10 @@ type Config struct {
 	ReadIdleShare func() float64
 	// GetAbsenceCount is that of replica.Config.
 	GetAbsenceCount func() uint64
-	// ReadCPUShares returns the shares of the processors that all processes, and this one, have
-	// used since its last call. Without it, no work moves by load.
-	ReadCPUShares func() (busyShare, processShare float64)
+	// ReadCPUUsage describes the time since its last call. Without it, leaders are balanced by count.
+	ReadCPUUsage func() topology.CPUUsage
 	// ReadDiskUsage returns the size of the data directory and the free space on its disk, without blocking. Without it, the disk has room.
 	ReadDiskUsage func() (dataBytes, freeBytes uint64)
-	// LoadSettleCount is that of control.Config.
-	LoadSettleCount int
 	// MinProtocolVersion, unless it is 0, replaces version.OldestServed. Only the simulator sets it, to write the log of an
 	// earlier protocol without faults. Below version.OldestServed a node keeps none of its promises.
 	MinProtocolVersion uint32

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
 // throttleMachines pauses machines together, stallCount times.
@@ -55,11 +56,11 @@ func TestStallsUnderSaturationMoveNoLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startDeployedCluster(t, 1)
 			for _, m := range c.machines[1:] {
-				m.readCPUShares = func() (busyShare, processShare float64) {
+				m.readCPUUsage = func() topology.CPUUsage {
 					if m.id == 1 {
-						return 1, scenario.leaderProcessShare
+						return topology.CPUUsage{Cores: 1, AvailableCores: 1, BusyShare: 1, ProcessShare: scenario.leaderProcessShare}
 					}
-					return scenario.peerBusyShare, 0.2
+					return topology.CPUUsage{Cores: 1, AvailableCores: 1, BusyShare: scenario.peerBusyShare, ProcessShare: 0.2}
 				}
 				m.killProcess()
 				m.startProcess()

@@ -96,12 +96,12 @@ func (d *Distances) combineReports(nodes []*wire.TopologyNode, zones []string, o
 	return distances, true
 }
 
-// ComputeMedian sorts roundTrips, and returns the lower median, or 0.
-func ComputeMedian(roundTrips []time.Duration) time.Duration {
-	if slices.Sort(roundTrips); len(roundTrips) == 0 {
+// ComputeMedian sorts values, and returns the lower median, or 0.
+func ComputeMedian[T time.Duration | float64](values []T) T {
+	if slices.Sort(values); len(values) == 0 {
 		return 0
 	}
-	return roundTrips[(len(roundTrips)-1)/2]
+	return values[(len(values)-1)/2]
 }
 
 // estimateLatency returns the mean time of a command if zone leads: the round trips of its client and of its quorum. The client's is the least
@@ -207,9 +207,7 @@ func (d *Distances) updateRanks(t *wire.Topology, outages *ZoneHistory) (hasMove
 		}
 	}
 	for _, node := range members {
-		if node.LeaderRank = ranks[node.Zone]; hasMoved {
-			restoreCountBalance(t, node)
-		}
+		node.LeaderRank = ranks[node.Zone]
 	}
 	return hasMoved
 }
@@ -237,63 +235,6 @@ func (d *Distances) settleRanks(current, proposed map[string]uint32) map[string]
 
 func listBestZones(ranks map[string]uint32) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(ranks)), func(zone string) bool { return ranks[zone] != 0 })
-}
-
-func (p *placer) getLeaderRank(id uint32) uint32 { return FindNode(p.topology, id).GetLeaderRank() }
-
-func (p *placer) getLeaderOrder(id uint32) uint32 { return getLeaderOrder(FindNode(p.topology, id)) }
-
-// orderSuccessors sorts each partition's followers by rank and penalty. The first of each rank, which takes
-// over if all better ones fail, is first in about as many partitions as the other nodes of that rank.
-func (p *placer) orderSuccessors() {
-	if !slices.ContainsFunc(p.topology.Nodes, func(node *wire.TopologyNode) bool { return node.LeaderRank > 0 }) {
-		return
-	}
-	firstCounts := map[uint32]int{}
-	for _, placement := range p.topology.Groups[:len(p.topology.Groups)-1] {
-		followers := placement.Target[1:len(ListTargetVoters(placement))]
-		slices.SortFunc(followers, func(a, b uint32) int {
-			return cmp.Or(cmp.Compare(p.getLeaderOrder(a), p.getLeaderOrder(b)), cmp.Compare(firstCounts[a], firstCounts[b]), cmp.Compare(a, b))
-		})
-		for index := range followers {
-			isSameRank := func(other int) bool {
-				return other >= 0 && other < len(followers) &&
-					differsOnlyInPenalty(FindNode(p.topology, followers[index]), FindNode(p.topology, followers[other]))
-			}
-			if isSameRank(index - 1) {
-				continue
-			}
-			if count := firstCounts[followers[index]]; isSameRank(index+1) && firstCounts[followers[index+1]] < count &&
-				count >= p.getLeaderLimit(p.getLeaderRank(followers[index])) {
-				followers[index], followers[index+1] = followers[index+1], followers[index]
-			}
-			firstCounts[followers[index]]++
-		}
-	}
-}
-
-// returnLeaders undoes moves by load to a worse rank, where the better node would stay clear of an overload.
-func (l *loadPlanner) returnLeaders() {
-	for _, source := range l.estimates {
-		for _, replica := range source.load.Replicas {
-			index := replica.GroupIndex
-			if source.LeaderRank == 0 || !replica.IsLeading || l.Loads.isCoolingDown(index) || !l.canMove(index) {
-				continue
-			}
-			for _, destination := range l.estimates {
-				move := estimateMove(index, true, source, destination)
-				// A node that was relieved only at a higher share than overloadedShare has that much room, while it answers promptly.
-				maxShare := overloadedShare
-				if destination.load.Delay < minDelay {
-					maxShare = max(maxShare, float64(destination.RelievedAtBusyPercent)/100)
-				}
-				if destination.LeaderRank < source.LeaderRank && !hasPenalty(destination.TopologyNode) &&
-					move.toShare+loadMargin <= maxShare && l.isPermitted(move) {
-					l.performMove(move)
-				}
-			}
-		}
-	}
 }
 
 // ListLeaderZones returns the zones with the best rank, in ascending order.

@@ -11,7 +11,7 @@ import (
 
 // newRegionCluster has five nodes in each of three zones. The round trips, in milliseconds, are between zones 0-1, 0-2 and 1-2.
 func newRegionCluster(t *testing.T, roundTrips ...time.Duration) (c *loadedCluster, zones []string) {
-	c = newLoadedCluster(t, 1, 15, 60)
+	c = newLoadedCluster(t, 15, 60)
 	c.distances, zones = &Distances{}, []string{"0", "1", "2"}
 	reportRoundTrips(c, zones, roundTrips...)
 	return c, zones
@@ -29,7 +29,7 @@ func reportRoundTrips(c *loadedCluster, zones []string, roundTrips ...time.Durat
 	}
 }
 
-const rankSettleTime = settleRoundCount * roundDuration
+const rankSettleTime = settleRoundCount * planInterval
 
 // countFirstNodes counts, for each node, the partitions whose target has it first among the nodes outside lostZone.
 func (c *loadedCluster) countFirstNodes(lostZone string) (byNode map[uint32]int, byZone map[string]int) {
@@ -72,7 +72,7 @@ func TestSmallOrBriefChangesOfRoundTripsMoveNothing(t *testing.T) {
 	reportRoundTrips(c, zones, 30, 43, 38)
 	c.requireNoChangeFor(2 * rankSettleTime)
 	reportRoundTrips(c, zones, 300, 300, 38)
-	c.requireNoChangeFor(rankSettleTime - roundDuration)
+	c.requireNoChangeFor(rankSettleTime - planInterval)
 	// A new control leader has no reports yet.
 	c.distances = &Distances{}
 	c.requireNoChangeFor(2 * rankSettleTime)
@@ -81,19 +81,20 @@ func TestSmallOrBriefChangesOfRoundTripsMoveNothing(t *testing.T) {
 func TestOverloadMovesLeadersToTheNextZoneUntilItEnds(t *testing.T) {
 	c, zones := newRegionCluster(t, 25, 45, 65)
 	c.runFor(rankSettleTime)
-	c.setEvenLoad(0.5)
-	require.Greater(t, c.getMaxBusyShare(), overloadedShare+0.05)
-	c.runFor(5 * time.Minute)
-	require.Less(t, c.getMaxBusyShare(), overloadedShare+0.02)
+	c.setEvenLoad(260_000)
+	require.Greater(t, c.getMaxUtilization(), 0.8)
+	c.runFor(3 * time.Minute)
+	require.Less(t, c.getMaxUtilization(), 0.72)
 	_, byZone := c.countFirstNodes("")
-	require.Greater(t, byZone[zones[0]], byZone[zones[1]])
 	require.Greater(t, byZone[zones[1]], byZone[zones[2]])
+	c.requireNoChangeFor(time.Minute)
 
-	c.setEvenLoad(0.1)
-	c.runFor(20 * time.Minute)
+	c.setEvenLoad(120_000)
+	c.runFor(time.Minute)
 	_, byZone = c.countFirstNodes("")
 	require.Equal(t, map[string]int{zones[0]: 60}, byZone)
-	c.requireNoChangeFor(5 * time.Minute)
+	c.setEvenLoad(170_000)
+	c.requireNoChangeFor(time.Minute)
 }
 
 func TestZoneThatHasLostTheLeadersWaitsLongerToGetThemBack(t *testing.T) {
@@ -103,25 +104,9 @@ func TestZoneThatHasLostTheLeadersWaitsLongerToGetThemBack(t *testing.T) {
 	c.runFor(rankSettleTime)
 	require.Equal(t, zones[1:2], ListLeaderZones(c.Topology))
 	reportRoundTrips(c, zones, 25, 45, 65)
-	c.requireNoChangeFor((returnRoundCount - 1) * roundDuration)
-	c.runFor(roundDuration)
+	c.requireNoChangeFor((returnRoundCount - 1) * planInterval)
+	c.runFor(planInterval)
 	require.Equal(t, zones[:1], ListLeaderZones(c.Topology))
-}
-
-func TestLeaderWaitsForTheLoadOfANearerZoneBeforeItMovesFarther(t *testing.T) {
-	c, zones := newRegionCluster(t, 25, 45, 65)
-	c.runFor(rankSettleTime)
-	c.setEvenLoad(0.5)
-	for range time.Minute / roundDuration {
-		// So it is after each move to those nodes.
-		for _, id := range c.listZoneNodes(zones[1]) {
-			delete(c.history.nodes, id)
-		}
-		c.runFor(roundDuration)
-		_, byZone := c.countFirstNodes("")
-		require.Zero(t, byZone[zones[2]])
-	}
-	require.Greater(t, c.getMaxBusyShare(), overloadedShare+0.05)
 }
 
 func TestReturningZoneMovesNoLeaderBetweenTheOthers(t *testing.T) {
@@ -130,33 +115,13 @@ func TestReturningZoneMovesNoLeaderBetweenTheOthers(t *testing.T) {
 	c.zones, c.isLagging = NewZoneHistory(10*testDeadRounds), map[uint32]bool{}
 	c.setZoneLiveness(zones[0], Silent)
 	c.planRounds(2 * testDeadRounds)
-	// The elections were won by the longest logs, and left one node overloaded.
-	var leaders []uint32
-	for _, placement := range c.Groups {
-		isInNextZone := func(id uint32) bool { return FindNode(c.Topology, id).Zone == zones[1] }
-		candidates := slices.DeleteFunc(slices.Clone(placement.Target), func(id uint32) bool { return !isInNextZone(id) })
-		leaders = append(leaders, slices.Min(append(candidates, slices.Max(placement.Target))))
-	}
+	c.setEvenLoad(70_000)
+	c.runFor(5 * time.Second)
 	c.setZoneLiveness(zones[0], Alive)
 	for _, id := range c.listZoneNodes(zones[0]) {
 		c.isLagging[id] = true
 	}
-	c.setEvenLoad(0.3)
-	c.foreignShares[leaders[0]] = 0.5
-	for round := range 2 * DefaultSettleCount {
-		for _, node := range c.Nodes {
-			c.history.RecordReport(node.Id, c.measureNode(node.Id, 0), round)
-		}
-		observation := c.observe()
-		for index, report := range observation.Groups {
-			report.Leader = leaders[index]
-		}
-		observation.Loads, observation.Distances = c.history, c.distances
-		require.Equal(t, zones[:1], Plan(c.Topology, observation).LostZones)
-		for index, placement := range c.Groups[:len(c.Groups)-1] {
-			require.Equal(t, leaders[index], placement.Target[0], "partition %d in round %d", index, round)
-		}
-	}
+	c.requireNoChangeFor(15 * time.Second)
 	clear(c.isLagging)
 	c.planRounds(testDeadRounds)
 	_, byZone := c.countFirstNodes("")

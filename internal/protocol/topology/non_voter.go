@@ -105,7 +105,7 @@ func (p *planner) planNonVoterMove(index int) {
 	case !p.hasZoneMajority(placement.Target):
 		return
 	}
-	to, _ := p.chooseDestination(index, from, overloadedShare, isPermitted)
+	to, _ := p.chooseDestination(index, from, maxOptionalShare, isPermitted)
 	if to != nil && p.incomingCounts[to.Id] < maxIncomingCount {
 		// A leader with an older target may still give it a vote.
 		placement.CancelledNodes = append(subtractIDs(placement.CancelledNodes, []uint32{from, to.Id}), from)

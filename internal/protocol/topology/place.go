@@ -17,10 +17,17 @@ type placer struct {
 	// zoneSizes counts the active nodes.
 	zoneSizes     map[string]int
 	replicaCounts map[uint32]int
+	// pairCounts holds the number of groups that two nodes share.
+	pairCounts map[[2]uint32]int
+	// isAvoided marks the nodes that are the last choice for a replica.
+	isAvoided func(id uint32) bool
 }
 
 func newPlacer(t *wire.Topology, isAvailable func(id uint32) bool) *placer {
-	p := &placer{topology: t, zoneSizes: map[string]int{}, replicaCounts: map[uint32]int{}}
+	p := &placer{
+		topology: t, zoneSizes: map[string]int{}, isAvoided: func(uint32) bool { return false },
+		replicaCounts: map[uint32]int{}, pairCounts: map[[2]uint32]int{},
+	}
 	for _, node := range t.Nodes {
 		if isActive(node) {
 			p.zoneSizes[node.Zone]++
@@ -30,8 +37,8 @@ func newPlacer(t *wire.Topology, isAvailable func(id uint32) bool) *placer {
 		}
 	}
 	for _, placement := range t.Groups {
-		for _, id := range placement.Target {
-			p.replicaCounts[id]++
+		for position, id := range placement.Target {
+			p.countReplica(id, placement.Target[:position], 1)
 		}
 	}
 	return p
@@ -65,57 +72,45 @@ func (p *placer) chooseNode(kept []uint32, replicaCount int, isPermitted func(*w
 		}
 		nodeExcess := max(zoneCounts[node.Zone]+1-limit, 0)
 		if chosen == nil || cmp.Or(cmp.Compare(nodeExcess, excess), cmp.Compare(p.getRank(node), p.getRank(chosen)),
-			cmp.Compare(zoneCounts[node.Zone], zoneCounts[chosen.Zone])) < 0 {
+			cmp.Compare(zoneCounts[node.Zone], zoneCounts[chosen.Zone]),
+			cmp.Compare(p.countSharedGroups(node, kept), p.countSharedGroups(chosen, kept))) < 0 {
 			chosen, excess = node, nodeExcess
 		}
 	}
 	return chosen, excess
 }
 
-// getRank orders destinations by their replica counts, with the relieved nodes last.
+// countSharedGroups returns the groups that node shares with those of kept that are in its zone. A leadership moves only between
+// the replicas of its group, so two nodes that are always together could pass no work to the rest of their zone.
+func (p *placer) countSharedGroups(node *wire.TopologyNode, kept []uint32) (count int) {
+	for _, id := range kept {
+		if shared := p.pairCounts[[2]uint32{node.Id, id}]; shared > 0 && p.getZone(id) == node.Zone {
+			count += shared
+		}
+	}
+	return count
+}
+
+// countReplica adds delta to the counts of the replica on id, whose group also has the other nodes of target.
+func (p *placer) countReplica(id uint32, target []uint32, delta int) {
+	p.replicaCounts[id] += delta
+	for _, other := range target {
+		if other != id {
+			p.pairCounts[[2]uint32{id, other}] += delta
+			p.pairCounts[[2]uint32{other, id}] += delta
+		}
+	}
+}
+
+// getRank orders destinations by their replica counts, with the avoided nodes last.
 func (p *placer) getRank(node *wire.TopologyNode) int {
-	if isRelieved(node) {
+	if p.isAvoided(node.Id) {
 		return len(p.topology.Groups) + p.replicaCounts[node.Id]
 	}
 	return p.replicaCounts[node.Id]
 }
 
 func acceptAnyNode(uint32) bool { return true }
-
-// balanceLeaders reorders the partitions' targets until no preferred leader is
-// ineligible, has a worse rank or penalty than another eligible replica of its partition, or leads two partitions more than one of its own rank.
-// It undoes no placement by load, and moves the leader of a partition whose index isPinned only to a better rank.
-func (p *placer) balanceLeaders(isEligible func(id uint32) bool, isPinned map[int]bool) {
-	partitions := p.topology.Groups[:len(p.topology.Groups)-1]
-	leaderCounts := map[uint32]int{}
-	for _, placement := range partitions {
-		leaderCounts[placement.Target[0]]++
-	}
-	isUneven := func(partition int, from, to uint32) bool {
-		source, destination := FindNode(p.topology, from), FindNode(p.topology, to)
-		if getLeaderOrder(destination) != getLeaderOrder(source) {
-			if differsOnlyInPenalty(source, destination) && hasPenalty(source) && leaderCounts[to] >= p.getLeaderLimit(destination.LeaderRank) {
-				return false
-			}
-			// A penalty is a newer measurement than a mark of relief.
-			return getLeaderOrder(destination) < getLeaderOrder(source) && (!isRelieved(destination) || hasPenalty(source))
-		}
-		return !isPinned[partition] && leaderCounts[to]+1 < leaderCounts[from] && !source.GetReceivedLoad() && !isRelieved(destination)
-	}
-	for hasChanged := true; hasChanged; {
-		hasChanged = false
-		for partition, placement := range partitions {
-			target := ListTargetVoters(placement)
-			for index, id := range target {
-				if isEligible(id) && (!isEligible(target[0]) || isUneven(partition, target[0], id)) {
-					leaderCounts[target[0]]--
-					leaderCounts[id]++
-					target[0], target[index], hasChanged = id, target[0], true
-				}
-			}
-		}
-	}
-}
 
 // spreadSuccessors divides each node's partitions among their other replicas. The second replica of a target
 // campaigns first, so one that is second in all of them would take the whole load of a failed leader.
@@ -128,6 +123,24 @@ func spreadSuccessors(partitions []*wire.GroupPlacement) {
 		})
 		if len(followers) > 0 {
 			pairCounts[[2]uint32{leader, followers[0]}]++
+		}
+	}
+}
+
+// correctPlacement makes at once the moves that Plan would make in a new cluster. The greedy choice ignores
+// the zones' ranks, and can leave the last groups only loaded nodes in the zones that they need.
+func (p *planner) correctPlacement() {
+	for moveCount := -1; len(p.Moves) > moveCount; {
+		moveCount = len(p.Moves)
+		for index := range len(p.topology.Groups) - 1 {
+			clear(p.incomingCounts)
+			p.describeZones()
+			p.planQuorumMove(index)
+		}
+		for index := range p.topology.Groups {
+			clear(p.incomingCounts)
+			p.describeZones()
+			p.planMove(index, ReasonBalance)
 		}
 	}
 }
@@ -145,32 +158,28 @@ func PlaceReplicas(cluster *config.Cluster, replicaCount, controlReplicaCount in
 		for range count {
 			node, _ := p.chooseNode(placement.Target, count, acceptAnyDestination)
 			placement.Target = append(placement.Target, node.Id)
-			p.replicaCounts[node.Id]++
+			p.countReplica(node.Id, placement.Target, 1)
 		}
 	}
-	// The greedy choice can leave the last groups only loaded nodes in the zones that they need.
-	// Its count of 0 makes every replica a possible source.
-	corrector := &planner{placer: p, incomingCounts: map[uint32]int{}, minReplicaCounts: map[string]int{"": 0}}
+	corrector := &planner{placer: p, isCreating: true, incomingCounts: map[uint32]int{}}
+	corrector.GetLiveness = func(uint32) Liveness { return Alive }
 	for _, placement := range t.Groups {
 		corrector.Groups = append(corrector.Groups, &GroupReport{CurrentNodes: placement.Target})
 	}
-	for index := 0; index < len(t.Groups); index++ {
-		clear(corrector.incomingCounts)
-		if corrector.planMove(index, ReasonBalance) {
-			index = -1
-		}
-	}
+	corrector.correctPlacement()
 	// Leaders begin on the nodes with the fewest replicas, and spread over the zones.
 	zoneLeaderCounts := map[string]int{}
 	for _, placement := range t.Groups {
 		slices.SortStableFunc(placement.Target, func(a, b uint32) int {
-			return cmp.Or(cmp.Compare(p.replicaCounts[a], p.replicaCounts[b]),
+			return cmp.Or(compareRanks(FindNode(t, a), FindNode(t, b)), cmp.Compare(p.replicaCounts[a], p.replicaCounts[b]),
 				cmp.Compare(zoneLeaderCounts[FindNode(t, a).Zone], zoneLeaderCounts[FindNode(t, b).Zone]))
 		})
 		zoneLeaderCounts[FindNode(t, placement.Target[0]).Zone]++
 	}
-	p.balanceLeaders(acceptAnyNode, nil)
-	spreadSuccessors(t.Groups[:partitionCount])
+	corrector.planLeaders()
+	if !corrector.hasRanks() {
+		spreadSuccessors(t.Groups[:partitionCount])
+	}
 	cluster.PartitionReplicas = make([][]group.NodeID, partitionCount)
 	for index := range partitionCount {
 		cluster.PartitionReplicas[index] = DecodeNodeIDs(t.Groups[index].Target)

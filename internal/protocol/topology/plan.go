@@ -49,12 +49,10 @@ type Observation struct {
 	Groups []*GroupReport
 	// DisableBalancing permits only the moves of ReasonDead and ReasonDrain.
 	DisableBalancing bool
-	// Loads may be nil. Plan records its moves there.
-	Loads *LoadHistory
+	// Loads may be nil. Plan records its round there.
+	Loads *Loads
 	// Zones is nil below version.ZoneHealing. Plan records its round there.
 	Zones *ZoneHistory
-	// Capacities may be nil.
-	Capacities Capacities
 	// Distances is nil if no zone may be ranked. Plan records its proposals there.
 	Distances *Distances
 	// Delays may be nil. Plan records its round there.
@@ -63,16 +61,18 @@ type Observation struct {
 	BlocksRemoval map[uint32]bool
 }
 
-// Reason says why a replica moves.
+// Reason says why a replica or a leadership moves.
 type Reason string
 
-// The reasons, in order of priority.
+// The reasons for a replica, in order of priority, and those for a leadership.
 const (
 	ReasonDead    Reason = "dead"
 	ReasonDrain   Reason = "drain"
 	ReasonZone    Reason = "zone"
 	ReasonQuorum  Reason = "quorum"
 	ReasonBalance Reason = "balance"
+
+	ReasonLatency Reason = "latency"
 	ReasonLoad    Reason = "load"
 )
 
@@ -86,7 +86,7 @@ type Move struct {
 // Outcome describes one round of Plan.
 type Outcome struct {
 	Moves []Move
-	// LeaderMoves are the changes of a preferred leader by load.
+	// LeaderMoves are the changes of a partition's planned leader.
 	LeaderMoves []Move
 	// PenaltyChanges are the nodes that have a new LeaderPenalty.
 	PenaltyChanges []*wire.TopologyNode
@@ -104,6 +104,8 @@ type planner struct {
 	*placer
 	Observation
 	Outcome
+	// isCreating is true for the placement of a new cluster.
+	isCreating bool
 	// moveCount counts the moves in progress that change voters, and repairCount those of groups with a voter that is not current.
 	moveCount, repairCount int
 	// nonVoterCopyCount counts the running non-voters that are catching up.
@@ -127,10 +129,13 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	p.Delays.recordRound()
 	p.placer = &placer{topology: t} // Its counts need the targets that followGroup leaves.
 	for index, placement := range t.Groups {
+		placement.ActingLeader = 0
 		p.followGroup(t, placement, observation.Groups[index])
 	}
 	p.placer = newPlacer(t, p.isAvailable)
+	p.isAvoided = p.Loads.isAvoided
 	p.describeZones()
+	p.Loads.recordRound(p.listAliveIDs(), len(t.Groups)-1)
 	activeCount, healingCount := 0, 0
 	for _, node := range t.Nodes {
 		hasReplicas := CountReplicas(t, node.Id) > 0
@@ -153,14 +158,17 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	p.IsMassOutage = p.silentCount-healingCount > outageLimit
 	moveLimit := max(minMoveLimit, activeCount/nodesPerMove)
 	p.planMoves(moveLimit)
-	// Moving a leader copies nothing, so it does not wait for a lost zone's healing.
-	if p.silentCount-p.lostCount <= outageLimit && !p.DisableBalancing {
+	if p.DisableBalancing {
+		return p.Outcome
+	}
+	// The round trips and delays that are measured during a mass outage say little about the time after it.
+	if p.silentCount-p.lostCount <= outageLimit {
 		p.AreRanksChanged = p.Distances.updateRanks(t, p.Zones)
 		p.updatePenalties()
-		p.planLeaders(moveLimit)
-		p.orderSuccessors()
 		p.orderControlVoters()
+		p.describeZones()
 	}
+	p.relieveSaturatedNodes(p.planLeaders(), moveLimit)
 	return p.Outcome
 }
 
@@ -168,47 +176,20 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 func (p *planner) describeZones() {
 	p.minReplicaCounts, p.zoneRanks = map[string]int{}, map[string]uint32{}
 	for _, node := range p.candidates {
-		if count, found := p.minReplicaCounts[node.Zone]; !found || p.replicaCounts[node.Id] < count {
-			p.minReplicaCounts[node.Zone] = p.replicaCounts[node.Id]
+		if count, found := p.minReplicaCounts[node.Zone]; !found || p.getRank(node) < count {
+			p.minReplicaCounts[node.Zone] = p.getRank(node)
 		}
 		p.zoneRanks[node.Zone] = max(p.zoneRanks[node.Zone], node.LeaderRank)
 	}
 }
 
-// planLeaders moves no leader by count or load while a lost zone is returning, since that zone will soon take them back.
-func (p *planner) planLeaders(moveLimit int) {
-	// A silent node stays preferred until it is dead, so that a restart moves no other leader.
-	isEligible := func(id uint32) bool {
-		return isActive(FindNode(p.topology, id)) && p.GetLiveness(id) != Dead && !p.Zones.isLost(p.getZone(id))
-	}
-	isZoneReturning := slices.ContainsFunc(p.topology.Nodes, func(node *wire.TopologyNode) bool {
-		return isActive(node) && p.isAlive(node.Id) && p.Zones.isLost(node.Zone) && !p.Zones.isHealing(node.Zone)
-	})
+func (p *planner) listAliveIDs() (ids []uint32) {
 	for _, node := range p.topology.Nodes {
-		// It has lost all its leaders, and the mark would keep them from returning.
-		if isRelieved(node) && p.Zones.isLost(node.Zone) {
-			restoreCountBalance(p.topology, node)
+		if p.isAlive(node.Id) {
+			ids = append(ids, node.Id)
 		}
 	}
-	isPinned := map[int]bool{}
-	for index, report := range p.Groups[:len(p.Groups)-1] {
-		if !isZoneReturning || report == nil || !isEligible(report.Leader) {
-			continue
-		}
-		target := ListTargetVoters(p.topology.Groups[index])
-		position := slices.Index(target, report.Leader)
-		if position >= 0 && (!isEligible(target[0]) || p.getLeaderOrder(report.Leader) <= p.getLeaderOrder(target[0])) {
-			target[0], target[position], isPinned[index] = report.Leader, target[0], true
-		}
-	}
-	p.balanceLeaders(isEligible, isPinned)
-	switch {
-	case p.Loads == nil:
-	case isZoneReturning:
-		clear(p.Loads.nodes) // Snapshots distort the loads.
-	default:
-		p.balanceLoad(moveLimit)
-	}
+	return ids
 }
 
 func (p *planner) planMoves(moveLimit int) {
@@ -221,7 +202,7 @@ func (p *planner) planMoves(moveLimit int) {
 			case p.moveCount >= moveLimit || !p.canMove(index):
 			case reason != ReasonQuorum:
 				p.planMove(index, reason)
-			case index < len(p.topology.Groups)-1:
+			case index < len(p.topology.Groups)-1 && p.mayMoveForQuorum(index):
 				p.planQuorumMove(index)
 			}
 		}
@@ -303,12 +284,12 @@ func (p *planner) mayMoveOptionally(index int) bool {
 }
 
 // planMove moves the first voter of the group for which reason holds and a destination exists.
-func (p *planner) planMove(index int, reason Reason) (hasMoved bool) {
+func (p *planner) planMove(index int, reason Reason) {
 	placement, report := p.topology.Groups[index], p.Groups[index]
 	target := placement.Target
 	isOptional := reason == ReasonZone || reason == ReasonBalance
 	if isOptional && !p.mayMoveOptionally(index) {
-		return false
+		return
 	}
 	// The preferred leader is considered last.
 	for _, from := range slices.Backward(ListTargetVoters(placement)) {
@@ -322,7 +303,7 @@ func (p *planner) planMove(index int, reason Reason) (hasMoved bool) {
 		}
 		if to == nil && isNonVoter && reason == ReasonDead && p.Zones.isHealing(p.getZone(from)) {
 			setNonVoter(placement, from) // With its vote, a cold start would need every other machine with its data.
-			return true
+			return
 		}
 		// A busy destination is awaited, because a worse one would have to be corrected later.
 		if to == nil || p.incomingCounts[to.Id] >= maxIncomingCount || isOptional && !p.isImprovement(target, from, to.Id, excess, reason) {
@@ -330,12 +311,11 @@ func (p *planner) planMove(index int, reason Reason) (hasMoved bool) {
 		}
 		if isNonVoter {
 			setNonVoter(placement, from) // It gives up its vote first, and then moves as the non-voter.
-			return true
+			return
 		}
 		p.beginMove(Move{GroupIndex: index, From: from, To: to.Id, Reason: reason})
-		return true
+		return
 	}
-	return false
 }
 
 // chooseDestination is chooseNode for the replica on from. If that is in a lost zone, the destination must stay within maxShare.
@@ -374,12 +354,9 @@ func (p *planner) chooseCrowdedDestination(index int, from uint32, reason Reason
 
 func (p *planner) beginMove(move Move) {
 	placement := p.topology.Groups[move.GroupIndex]
+	p.countReplica(move.From, placement.Target, -1)
 	placement.Target[slices.Index(placement.Target, move.From)] = move.To
-	if move.Reason == ReasonDead {
-		restoreCountBalance(p.topology, FindNode(p.topology, move.From)) // For its return.
-	}
-	p.replicaCounts[move.From]--
-	p.replicaCounts[move.To]++
+	p.countReplica(move.To, placement.Target, 1)
 	if placement.NonVoter == move.From {
 		placement.NonVoter = move.To
 		p.nonVoterCopyCount++
@@ -405,7 +382,7 @@ func (p *planner) isDue(id uint32, target []uint32, report *GroupReport, reason 
 		node := FindNode(p.topology, id)
 		for zone, minCount := range p.minReplicaCounts {
 			if p.replicaCounts[id] > minCount+1 && (p.zoneRanks[zone] <= node.GetLeaderRank() || p.countByZone(target)[zone] == 0) {
-				return !node.GetReceivedLoad()
+				return true
 			}
 		}
 		return false
@@ -422,5 +399,5 @@ func (p *planner) isImprovement(target []uint32, from, to uint32, excess int, re
 	if reason == ReasonZone {
 		return p.getZoneExcess(target, from) > excess
 	}
-	return excess == 0 && p.replicaCounts[from] > p.replicaCounts[to]+1 && !isRelieved(FindNode(p.topology, to))
+	return excess == 0 && p.replicaCounts[from] > p.replicaCounts[to]+1 && !p.isAvoided(to)
 }

@@ -12,18 +12,20 @@ const maxQuorumMoveBytes = 64 << 20
 // areRanksSettled is false while the ranks may be those of a passing fault: until they have lasted as long as a node's death takes.
 // A cluster's first ranks count at once.
 func (p *planner) areRanksSettled() bool {
-	return p.Distances != nil && p.Zones != nil &&
+	return p.isCreating || p.Distances != nil && p.Zones != nil &&
 		(p.Distances.hasFirstRanks || p.Distances.stableRoundCount >= p.Zones.healingRounds/healingFactor)
+}
+
+// mayMoveForQuorum reports whether the partition is small enough for planQuorumMove, and the ranks are worth a copy.
+func (p *planner) mayMoveForQuorum(index int) bool {
+	replicaBytes := p.Loads.getMeanReplicaBytes(p.Groups[index].Leader)
+	return p.mayMoveOptionally(index) && p.areRanksSettled() && p.topology.Groups[index].NonVoter == 0 &&
+		replicaBytes > 0 && replicaBytes <= maxQuorumMoveBytes
 }
 
 // planQuorumMove moves a voter of the partition to a zone of a better rank, if that has room under the zone limit and no fewer nodes.
 func (p *planner) planQuorumMove(index int) {
-	placement, report := p.topology.Groups[index], p.Groups[index]
-	source := p.Capacities[report.Leader]
-	if !p.mayMoveOptionally(index) || !p.areRanksSettled() || placement.NonVoter != 0 ||
-		source.DataBytes == 0 || source.DataBytes/uint64(max(len(source.Replicas), 1)) > maxQuorumMoveBytes {
-		return
-	}
+	placement := p.topology.Groups[index]
 	// Of the worst rank, the node with the most replicas gives one up. No zone loses its last.
 	var from *wire.TopologyNode
 	zoneCounts := p.countByZone(placement.Target)
@@ -39,9 +41,9 @@ func (p *planner) planQuorumMove(index int) {
 	if !p.hasRoomAtBetterRank(placement.Target, from.GetLeaderRank()) {
 		return
 	}
-	mayTakeVote, mayHost := p.mayTakeVote(placement.Target, from.Id), p.mayHostReplica(index, overloadedShare)
+	mayTakeVote, mayHost := p.mayTakeVote(placement.Target, from.Id), p.mayHostReplica(index, maxOptionalShare)
 	to, excess := p.chooseNode(subtractIDs(placement.Target, []uint32{from.Id}), len(placement.Target), func(node *wire.TopologyNode) bool {
-		return node.LeaderRank < from.LeaderRank && p.zoneSizes[node.Zone] >= p.zoneSizes[from.Zone] && !isRelieved(node) && mayTakeVote(node) && mayHost(node)
+		return node.LeaderRank < from.LeaderRank && p.zoneSizes[node.Zone] >= p.zoneSizes[from.Zone] && !p.isAvoided(node.Id) && mayTakeVote(node) && mayHost(node)
 	})
 	if to != nil && excess == 0 && p.incomingCounts[to.Id] < maxIncomingCount {
 		p.beginMove(Move{GroupIndex: index, From: from.Id, To: to.Id, Reason: ReasonQuorum})

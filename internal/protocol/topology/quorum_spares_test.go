@@ -18,11 +18,15 @@ import (
 // newSizedRegionCluster has replicas of replicaBytes, and the zones' ranks in the order of the returned names.
 func newSizedRegionCluster(t *testing.T, replicaBytes uint64) (c *loadedCluster, zones []string) {
 	c, zones = newRegionCluster(t, 25, 45, 65)
-	c.zones, c.capacities = NewZoneHistory(10*testDeadRounds), Capacities{}
-	for _, node := range c.Nodes {
-		c.capacities.RecordReport(node.Id, LoadReport{DataBytes: replicaBytes, FreeBytes: 1 << 40})
-	}
+	c.zones = NewZoneHistory(10 * testDeadRounds)
+	c.setReplicaBytes(replicaBytes)
 	return c, zones
+}
+
+func (c *loadedCluster) setReplicaBytes(replicaBytes uint64) {
+	for _, node := range c.Nodes {
+		c.loads.RecordReport(node.Id, LoadReport{CPUUsage: CPUUsage{Cores: 1, AvailableCores: 1}, DataBytes: replicaBytes, FreeBytes: 1 << 40})
+	}
 }
 
 func (c *loadedCluster) planRankedRounds(roundCount int) (moves []Move) {
@@ -94,13 +98,13 @@ func TestFurtherZonesKeepTheirReplicas(t *testing.T) {
 				}
 				PlaceReplicas(cluster, replicaCount, replicaCount)
 				c := &loadedCluster{
-					testCluster: &testCluster{Topology: ConvertConfig(cluster), t: t, zones: NewZoneHistory(testDeadRounds), capacities: Capacities{}},
+					testCluster: &testCluster{Topology: ConvertConfig(cluster), t: t, zones: NewZoneHistory(testDeadRounds), loads: &Loads{}},
 					distances:   &Distances{hasFirstRanks: true},
 				}
 				for index, node := range c.Nodes {
 					node.LeaderRank = uint32(index % zoneCount)
-					c.capacities.RecordReport(node.Id, LoadReport{DataBytes: 1, FreeBytes: 1 << 40})
 				}
+				c.setReplicaBytes(1)
 				c.planRankedRounds(30)
 				name := fmt.Sprintf("%d replicas on %d nodes in %d zones", replicaCount, nodeCount, zoneCount)
 				require.Empty(t, c.planRankedRounds(3), name)

@@ -27,7 +27,7 @@ const (
 	// A penalty ends after penaltyRoundCount rounds without a delay. That doubles with each further penalty, up to maxPenaltyShift times.
 	penaltyRoundCount = 120
 	maxPenaltyShift   = 6
-	// From ownLoadShare of its processors on, a node's own work explains its delay, and would follow its leaders. Placement by load divides it.
+	// From ownLoadShare of its processors on, a node's own work explains its delay, and would follow its leaders. Package leaders divides it.
 	ownLoadShare = 0.5
 	// A node that is busier than saturatedShare has no room for a slow node's leaders.
 	saturatedShare = 0.9
@@ -130,7 +130,7 @@ func (p *planner) updatePenalties() {
 		if rankSizes[node.LeaderRank]++; rankSamples[node.LeaderRank] == nil {
 			rankSamples[node.LeaderRank] = &nodeSamples{}
 		}
-		if _, mean, isMeasured := p.Delays.getDelayRange(node.Id); isMeasured && p.Capacities[node.Id].BusyShare < saturatedShare {
+		if _, mean, isMeasured := p.Delays.getDelayRange(node.Id); isMeasured && p.Loads.getNode(node.Id).BusyShare < saturatedShare {
 			for _, samples := range []*nodeSamples{rankSamples[node.LeaderRank], allSamples} {
 				samples.delays, samples.stallCosts = append(samples.delays, mean), append(samples.stallCosts, p.Delays.nodes[node.Id].stallCost)
 			}
@@ -152,7 +152,7 @@ func (p *planner) updatePenalty(node *wire.TopologyNode, compared *nodeSamples) 
 	}
 	history, comparedDelay := p.Delays.nodes[node.Id], ComputeMedian(compared.delays)
 	var gain, meanGain time.Duration
-	if len(compared.delays) > 0 && p.Capacities[node.Id].ProcessShare < ownLoadShare {
+	if len(compared.delays) > 0 && p.Loads.getNode(node.Id).ProcessShare < ownLoadShare {
 		gain, meanGain = max(estimateGain(least, comparedDelay), 0), max(estimateGain(mean, comparedDelay), 0)
 	}
 	history.stallCost += (gain - history.stallCost) / stallRoundCount
@@ -180,26 +180,19 @@ func (p *planner) updatePenalty(node *wire.TopologyNode, compared *nodeSamples) 
 	}
 }
 
-// hasForeignDelay reports whether node has lately been slower than its rank, although its own work does not explain that.
-// Only a penalty answers such a delay, since a move by load would outlast it.
-func (p *planner) hasForeignDelay(node *wire.TopologyNode) bool {
-	return hasPenalty(node) || p.Delays != nil && p.Delays.nodes[node.Id] != nil && p.Delays.nodes[node.Id].recentGain > minDelay &&
-		p.Capacities[node.Id].ProcessShare < ownLoadShare
-}
-
-// getLeaderLimit returns the number of partitions from which a node of rank takes no more from a slow node of
+// getLeaderLimits returns, for each rank, the number of partitions from which its nodes take no more from a slow node of
 // that rank: half more than an even share. In a rank of up to three nodes, a single slow one leaves the others that much.
-func (p *placer) getLeaderLimit(rank uint32) int {
-	nodeCount, partitionCount := 0, len(p.topology.Groups)-1
+func (p *placer) getLeaderLimits() map[uint32]int {
+	limits, partitionCount := map[uint32]int{}, len(p.topology.Groups)-1
 	for _, node := range p.candidates {
-		if node.LeaderRank == rank {
-			nodeCount++
+		limits[node.LeaderRank]++
+	}
+	for rank, nodeCount := range limits {
+		if limits[rank] = partitionCount; nodeCount > 3 {
+			limits[rank] = (3*partitionCount + 2*nodeCount - 1) / (2 * nodeCount)
 		}
 	}
-	if nodeCount <= 3 {
-		return partitionCount
-	}
-	return (3*partitionCount + 2*nodeCount - 1) / (2 * nodeCount)
+	return limits
 }
 
 func (p *planner) setPenalty(node *wire.TopologyNode, penalty wire.LeaderPenalty) {
@@ -213,19 +206,17 @@ func hasPenalty(node *wire.TopologyNode) bool {
 	return node.GetLeaderPenalty() != wire.LeaderPenalty_LEADER_PENALTY_NONE
 }
 
-// getLeaderOrder returns a lower number for a node that should rather lead.
-func getLeaderOrder(node *wire.TopologyNode) uint32 {
-	order := 2 * node.GetLeaderRank()
+// tiersPerRank leaves a gap after the slow nodes of a rank, so that leaders.Node.MaxLeaderCount applies only within a rank.
+const tiersPerRank = 3
+
+// getLeaderTier returns leaders.Node.Tier.
+func getLeaderTier(node *wire.TopologyNode) uint32 {
+	tier := tiersPerRank * node.GetLeaderRank()
 	if node.GetLeaderPenalty() == wire.LeaderPenalty_LEADER_PENALTY_ALL_RANKS {
-		order += 2 * maxNodeID
+		tier += tiersPerRank * maxNodeID
 	}
 	if hasPenalty(node) {
-		order++
+		tier++
 	}
-	return order
-}
-
-// differsOnlyInPenalty reports whether nothing but a penalty within their rank can order a and b.
-func differsOnlyInPenalty(a, b *wire.TopologyNode) bool {
-	return getLeaderOrder(a)/2 == getLeaderOrder(b)/2
+	return tier
 }

@@ -13,13 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const planInterval = 250 * time.Millisecond
-
 // stallingCluster has 60 partitions on five nodes in each of three regions, and plans as often as a control leader.
 type stallingCluster struct {
 	*loadedCluster
-	delays Delays
-	now    time.Duration
 	// stalls holds each node's latest stall. A new one begins meanStallGap after its end on average, or never if that is 0.
 	stalls       map[uint32]hostStall
 	meanStallGap time.Duration
@@ -39,7 +35,8 @@ func newStallingCluster(t *testing.T, seed uint64) *stallingCluster {
 	loaded, _ := newRegionCluster(t, 25, 45, 65)
 	c := &stallingCluster{loadedCluster: loaded, stalls: map[uint32]hostStall{}}
 	c.runFor(rankSettleTime)
-	c.setEvenLoad(0.25)
+	c.setEvenLoad(80_000)
+	c.delays = &Delays{}
 	c.runRounds(5 * time.Second)
 	c.random = rand.New(rand.NewPCG(seed, 1))
 	return c
@@ -51,19 +48,14 @@ func (c *stallingCluster) drawLogNormal(median time.Duration) time.Duration {
 
 // reportRound returns each node's delay.
 func (c *stallingCluster) reportRound() map[uint32]time.Duration {
-	c.now += planInterval
 	delays := map[uint32]time.Duration{}
 	for _, node := range c.Nodes {
 		if c.now > c.stalls[node.Id].endTime && c.meanStallGap > 0 && c.random.Int64N(int64(c.meanStallGap)) < int64(planInterval) {
 			c.stalls[node.Id] = hostStall{c.drawLogNormal(8 * time.Millisecond), c.now + c.drawLogNormal(5*time.Second)}
 		}
-		delays[node.Id], c.foreignShares[node.Id] = time.Duration(c.random.Int64N(int64(time.Millisecond))), 0
+		delays[node.Id], c.stolenCores[node.Id] = time.Duration(c.random.Int64N(int64(time.Millisecond))), 0
 		if stall := c.stalls[node.Id]; c.now <= stall.endTime {
-			delays[node.Id], c.foreignShares[node.Id] = delays[node.Id]+stall.delay, 0.5
-		}
-		if report := c.measureNode(node.Id, 0.25); c.now%(2*planInterval) == 0 {
-			report.Delay = delays[node.Id]
-			c.history.RecordReport(node.Id, report, int(c.now/(2*planInterval)))
+			delays[node.Id], c.stolenCores[node.Id] = delays[node.Id]+stall.delay, modelCores/2
 		}
 	}
 	c.delays.RecordReport(1, delays)
@@ -73,12 +65,11 @@ func (c *stallingCluster) reportRound() map[uint32]time.Duration {
 func (c *stallingCluster) runRounds(duration time.Duration) (changes placementChanges) {
 	partitions := c.Groups[:len(c.Groups)-1]
 	for range duration / planInterval {
-		delays, observation := c.reportRound(), c.observe()
-		observation.Loads, observation.Distances, observation.Delays = c.history, c.distances, &c.delays
-		changes.replicaMoveCount += len(Plan(c.Topology, observation).Moves)
+		delays := c.reportRound()
+		previousLeaders := c.runRound()
 		leaderCounts := map[uint32]int{}
 		for index, placed := range partitions {
-			from, to := FindNode(c.Topology, observation.Groups[index].Leader), FindNode(c.Topology, placed.Target[0])
+			from, to := FindNode(c.Topology, previousLeaders[index]), FindNode(c.Topology, placed.Target[0])
 			leaderCounts[to.Id]++
 			changes.maxLeaderCount = max(changes.maxLeaderCount, leaderCounts[to.Id])
 			changes.meanCost += delayWeight*delays[from.Id] + c.distances.latest[[2]string{"0", from.Zone}]
@@ -90,6 +81,7 @@ func (c *stallingCluster) runRounds(duration time.Duration) (changes placementCh
 			}
 		}
 	}
+	changes.replicaMoveCount = c.replicaMoveCount
 	changes.meanCost /= duration / planInterval * time.Duration(len(partitions))
 	return changes
 }

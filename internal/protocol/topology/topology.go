@@ -24,7 +24,7 @@ var ErrUnknownNode = errors.New("is not a node of this cluster")
 func ConvertConfig(cluster *config.Cluster) *wire.Topology {
 	t := &wire.Topology{}
 	for _, peer := range cluster.Nodes {
-		t.Nodes = append(t.Nodes, &wire.TopologyNode{Id: uint32(peer.ID), Url: peer.URL, Zone: peer.Zone})
+		t.Nodes = append(t.Nodes, &wire.TopologyNode{Id: uint32(peer.ID), Url: peer.URL, Zone: peer.Zone, LeaderRank: cluster.GetZoneRank(peer.Zone)})
 	}
 	slices.SortFunc(t.Nodes, func(a, b *wire.TopologyNode) int { return cmp.Compare(a.Id, b.Id) })
 	partitionCount := cluster.Placement.GetPartitionCount()
@@ -87,7 +87,7 @@ func CountReplicas(t *wire.Topology, id uint32) (count int) {
 // CountLeaders returns the number of partitions whose preferred leader the node is.
 func CountLeaders(t *wire.Topology, id uint32) (count int) {
 	for index, placement := range t.Groups {
-		if index < len(t.Groups)-1 && slices.Index(placement.Target, id) == 0 {
+		if index < len(t.Groups)-1 && slices.Index(ListLeadershipOrder(placement), id) == 0 {
 			count++
 		}
 	}
@@ -139,9 +139,6 @@ func ChangeNode(t *wire.Topology, change *wire.TopologyNode) error {
 		}
 	}
 	existing.State = change.State
-	if isActive(existing) {
-		restoreCountBalance(t, existing)
-	}
 	return nil
 }
 
@@ -178,6 +175,5 @@ func addNode(t *wire.Topology, node *wire.TopologyNode) error {
 	}
 	index, _ := searchNode(t, node.Id)
 	t.Nodes = slices.Insert(t.Nodes, index, &wire.TopologyNode{Id: node.Id, Url: node.Url, Zone: node.Zone})
-	restoreCountBalance(t, t.Nodes[index])
 	return nil
 }

@@ -16,20 +16,25 @@ import (
 // testCluster completes each move in one round. Its three zones are blocks of consecutive nodes.
 type testCluster struct {
 	*wire.Topology
-	t        *testing.T
+	t        testing.TB
 	liveness map[uint32]Liveness
 	// isLagging marks the nodes that report, but whose replicas are never current.
-	isLagging  map[uint32]bool
-	zones      *ZoneHistory
-	capacities Capacities
+	isLagging map[uint32]bool
+	zones     *ZoneHistory
+	loads     *Loads
 }
 
-func newTestCluster(t *testing.T, nodeCount, partitionCount int) *testCluster {
+func newTestCluster(t testing.TB, nodeCount, partitionCount int) *testCluster {
 	return newClusterWithReplicas(t, nodeCount, partitionCount, 5)
 }
 
-func newClusterWithReplicas(t *testing.T, nodeCount, partitionCount, replicaCount int) *testCluster {
-	cluster := &config.Cluster{Placement: placement.Table{RootPartitionCount: partitionCount}}
+// newOrderedCluster is created with the ranks of its zones.
+func newOrderedCluster(t testing.TB, nodeCount, partitionCount int) *testCluster {
+	return newClusterWithReplicas(t, nodeCount, partitionCount, 5, "0", "1", "2")
+}
+
+func newClusterWithReplicas(t testing.TB, nodeCount, partitionCount, replicaCount int, zoneOrder ...string) *testCluster {
+	cluster := &config.Cluster{ZoneOrder: zoneOrder, Placement: placement.Table{RootPartitionCount: partitionCount}}
 	for index := range nodeCount {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), URL: fmt.Sprint(index + 1), Zone: fmt.Sprint(index * 3 / nodeCount)})
 	}
@@ -38,7 +43,7 @@ func newClusterWithReplicas(t *testing.T, nodeCount, partitionCount, replicaCoun
 }
 
 func (c *testCluster) observe() Observation {
-	observation := Observation{GetLiveness: func(id uint32) Liveness { return c.liveness[id] }, Zones: c.zones, Capacities: c.capacities}
+	observation := Observation{GetLiveness: func(id uint32) Liveness { return c.liveness[id] }, Zones: c.zones, Loads: c.loads}
 	isBehind := func(id uint32) bool { return c.liveness[id] != Alive || c.isLagging[id] }
 	for _, placed := range c.Groups {
 		voters := ListTargetVoters(placed)
@@ -121,7 +126,9 @@ func TestLostZoneIsReplacedOnlyOnRemovalBelowProtocol4(t *testing.T) {
 	for id := uint32(1); id <= 10; id++ {
 		c.liveness[id] = Dead
 	}
-	require.Equal(t, Outcome{IsMassOutage: true}, Plan(c.Topology, c.observe()))
+	outcome := Plan(c.Topology, c.observe())
+	outcome.LeaderMoves = nil
+	require.Equal(t, Outcome{IsMassOutage: true}, outcome)
 	for id := uint32(1); id <= 10; id++ {
 		require.NoError(t, c.setState(id, wire.NodeState_NODE_STATE_LEAVING))
 	}

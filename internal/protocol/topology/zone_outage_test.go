@@ -133,8 +133,8 @@ func TestZoneThatReturnsBeforeItsDelayKeepsItsReplicas(t *testing.T) {
 func TestZoneThatReportsButOftenLagsHeals(t *testing.T) {
 	c := newZonedCluster(t, 9)
 	countVotes := func() (count int) {
-		for _, id := range c.listZoneNodes("1") {
-			count += CountReplicas(c.Topology, id)
+		for _, placed := range c.Groups {
+			count += (&placer{topology: c.Topology}).countByZone(placed.Target)["1"]
 		}
 		return count
 	}
@@ -155,20 +155,21 @@ func TestLostZoneHealsOnlyWhereThereIsRoom(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newZonedCluster(t, 9)
 			reportLoads := func(change func(*LoadReport)) {
-				c.capacities = Capacities{}
+				c.loads = &Loads{}
 				for _, node := range c.Nodes {
-					load := LoadReport{ProcessorCount: 8, BusyShare: 0.2, ProcessShare: 0.2, DataBytes: 13 << 30, FreeBytes: 100 << 30}
+					load := LoadReport{CPUUsage: CPUUsage{Cores: 8, AvailableCores: 8, BusyShare: 0.2, ProcessShare: 0.2}, DataBytes: 13 << 30, FreeBytes: 100 << 30}
 					for index := range c.Groups {
 						load.Replicas = append(load.Replicas, ReplicaLoad{GroupIndex: index, Work: 0.1})
 					}
 					change(&load)
-					c.capacities.RecordReport(node.Id, load)
+					c.loads.RecordReport(node.Id, load)
 				}
 			}
 			reportLoads(exhaust)
 			c.setZoneLiveness("0", Dead)
 			moves, last := c.planRounds(testHealingRounds + testMoveRounds)
-			require.Empty(t, moves)
+			// The control group needs no processor time.
+			require.Empty(t, slices.DeleteFunc(moves, func(move Move) bool { return name == "processors" && move.GroupIndex == len(c.Groups)-1 }))
 			require.True(t, last.LacksRoom)
 			reportLoads(func(*LoadReport) {})
 			c.planRounds(testMoveRounds)

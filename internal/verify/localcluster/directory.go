@@ -144,6 +144,7 @@ func (c *Cluster) createFiles() (err error) {
 		NodeZones:      nodeZones,
 		ReplaceAfter:   options.ReplaceAfter,
 		PreferredZone:  options.PreferredZone,
+		ZoneOrder:      options.RoundTrips.orderRegions(options.PreferredZone),
 		PartitionCount: options.PartitionCount,
 		ReplicaCount:   options.ReplicaCount,
 		DedupRetention: options.DedupRetention,

@@ -5,6 +5,7 @@ package localcluster
 // each direction is therefore also in a file.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/delay"
 	"github.com/nivara-health/quorate/internal/library/linkfile"
+	"github.com/nivara-health/quorate/internal/protocol/roundtrip"
 )
 
 const (
@@ -37,6 +39,27 @@ type RoundTrips [3]config.Duration
 // DefaultRoundTrips are typical of the east, the centre and the west of the United States.
 var DefaultRoundTrips = RoundTrips{
 	config.Duration(25 * time.Millisecond), config.Duration(45 * time.Millisecond), config.Duration(65 * time.Millisecond),
+}
+
+// orderRegions returns config.Cluster.ZoneOrder, or nil unless all regions are distant from each other.
+func (r RoundTrips) orderRegions(preferredZone string) []string {
+	if time.Duration(slices.Min(r[:])) < roundtrip.NearLimit {
+		return nil
+	}
+	// This is the mean latency of topology.Distances: a client's round trip, and that to the nearest other region.
+	estimateLatency := func(region string) (latency time.Duration) {
+		if region == preferredZone {
+			return 0
+		}
+		var roundTrips []time.Duration
+		for _, other := range RegionNames {
+			if other != region {
+				roundTrips = append(roundTrips, r.GetRoundTrip(region, other))
+			}
+		}
+		return (roundTrips[0]+roundTrips[1])/3 + slices.Min(roundTrips)
+	}
+	return slices.SortedStableFunc(slices.Values(RegionNames[:]), func(a, b string) int { return cmp.Compare(estimateLatency(a), estimateLatency(b)) })
 }
 
 // GetRoundTrip takes two of RegionNames.

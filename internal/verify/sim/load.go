@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/network"
+	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
 // The simulated shares of a machine's processors. Another program runs on each machine in turn, for foreignLoadPeriod.
@@ -17,23 +18,33 @@ const (
 	foreignTimeSlice = 13 * time.Millisecond
 )
 
-// loadSettleCount lets leaders and replicas move by load between the faults of one execution.
-const loadSettleCount = 2
+const (
+	// simulatedCores is so little that the few commands of a simulation decide where the leaders are.
+	simulatedCores = 0.01
+	// The host of one machine in weakMachineInterval leaves it weakMachineShare of them, so that it also gives up replicas.
+	weakMachineInterval = 4
+	weakMachineShare    = 0.1
+)
 
-// readCPUShares implements node.Config.ReadCPUShares.
-func (m *machine) readCPUShares() (busyShare, processShare float64) {
+// readCPUUsage implements node.Config.ReadCPUUsage.
+func (m *machine) readCPUUsage() topology.CPUUsage {
+	usage := topology.CPUUsage{Cores: simulatedCores, AvailableCores: simulatedCores}
 	for _, report := range m.node.ListReplicas() {
 		if report.Status.Leading {
-			processShare += leaderBusyShare
+			usage.ProcessShare += leaderBusyShare
 		} else {
-			processShare += followerBusyShare
+			usage.ProcessShare += followerBusyShare
 		}
 	}
-	busyShare = processShare + m.simulation.random.Float64()*maxBusyNoise
-	if m.hasForeignLoad() {
-		busyShare += foreignBusyShare
+	usage.BusyShare = usage.ProcessShare + m.simulation.random.Float64()*maxBusyNoise
+	if m.id%weakMachineInterval == 0 {
+		usage.AvailableCores *= weakMachineShare
 	}
-	return busyShare, processShare
+	if m.hasForeignLoad() {
+		usage.BusyShare += foreignBusyShare
+		usage.AvailableCores *= 1 - foreignBusyShare
+	}
+	return usage
 }
 
 func (m *machine) hasForeignLoad() bool {

@@ -200,7 +200,7 @@ func (m *machine) startProcess() {
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
 			SnapshotChunkBytes: s.replicationLimits.chunkBytes, Archive: s.archive.newClient(), WrapOutbox: m.wrapOutbox, OnEntry: m.verifyInvariants,
 			Backups: s.getBackupLocation(), MinProtocolVersion: s.minProtocolVersion,
-			Workers: serialWorkers(m.id % 2 * 2), ReadCPUShares: m.readCPUShares, ReadDiskUsage: m.readDiskUsage, LoadSettleCount: loadSettleCount,
+			Workers: serialWorkers(m.id % 2 * 2), ReadCPUUsage: m.readCPUUsage, ReadDiskUsage: m.readDiskUsage,
 		})
 	}
 	if err != nil {

@@ -68,7 +68,7 @@ func (e *Entry) GetReplicas() []group.NodeID {
 
 // GetTarget returns the replicas that the topology asks for.
 func (e *Entry) GetTarget() []group.NodeID {
-	return topology.DecodeNodeIDs(e.Placement.Load().GetTarget())
+	return topology.DecodeNodeIDs(topology.ListLeadershipOrder(e.Placement.Load()))
 }
 
 // IsPlacedOn reports whether the topology gives node id a part in the group.

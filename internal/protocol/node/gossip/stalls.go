@@ -22,7 +22,7 @@ func (g *Gossiper) startStallProbes() {
 	})
 }
 
-// ObserveLoad takes each result of node.Config.ReadCPUShares.
+// ObserveLoad takes the shares of each result of node.Config.ReadCPUUsage.
 func (g *Gossiper) ObserveLoad(busyShare, processShare float64) {
 	g.stalls.ObserveLoad(g.Loop.GetElapsed(), busyShare, processShare)
 }

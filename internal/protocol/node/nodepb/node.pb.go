@@ -821,11 +821,14 @@ func (x *ZoneRoundTrip) GetMicros() uint32 {
 
 // LoadReport has the fields of topology.LoadReport.
 type LoadReport struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	ProcessorCount uint32                 `protobuf:"varint,1,opt,name=processor_count,json=processorCount,proto3" json:"processor_count,omitempty"`
-	BusyShare      float32                `protobuf:"fixed32,2,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
-	ProcessShare   float32                `protobuf:"fixed32,3,opt,name=process_share,json=processShare,proto3" json:"process_share,omitempty"`
-	Replicas       []*ReplicaLoad         `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// cores, rounded up. The fifth release reads only this, and sends neither cores nor available_cores.
+	ProcessorCount uint32         `protobuf:"varint,1,opt,name=processor_count,json=processorCount,proto3" json:"processor_count,omitempty"`
+	Cores          float32        `protobuf:"fixed32,5,opt,name=cores,proto3" json:"cores,omitempty"`
+	AvailableCores float32        `protobuf:"fixed32,6,opt,name=available_cores,json=availableCores,proto3" json:"available_cores,omitempty"`
+	BusyShare      float32        `protobuf:"fixed32,2,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
+	ProcessShare   float32        `protobuf:"fixed32,3,opt,name=process_share,json=processShare,proto3" json:"process_share,omitempty"`
+	Replicas       []*ReplicaLoad `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// From protocol 4. data_bytes is 0 if neither is known.
 	FreeBytes     uint64 `protobuf:"varint,20,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	DataBytes     uint64 `protobuf:"varint,21,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
@@ -870,6 +873,20 @@ func (x *LoadReport) GetProcessorCount() uint32 {
 	return 0
 }
 
+func (x *LoadReport) GetCores() float32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *LoadReport) GetAvailableCores() float32 {
+	if x != nil {
+		return x.AvailableCores
+	}
+	return 0
+}
+
 func (x *LoadReport) GetBusyShare() float32 {
 	if x != nil {
 		return x.BusyShare
@@ -906,10 +923,13 @@ func (x *LoadReport) GetDataBytes() uint64 {
 }
 
 type ReplicaLoad struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Leading       bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
-	Work          float32                `protobuf:"fixed32,3,opt,name=work,proto3" json:"work,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Only the fifth release reads it.
+	Leading       bool    `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
+	Work          float32 `protobuf:"fixed32,3,opt,name=work,proto3" json:"work,omitempty"`
+	QueryWork     float32 `protobuf:"fixed32,4,opt,name=query_work,json=queryWork,proto3" json:"query_work,omitempty"`
+	ExecutionTime float32 `protobuf:"fixed32,5,opt,name=execution_time,json=executionTime,proto3" json:"execution_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +981,20 @@ func (x *ReplicaLoad) GetLeading() bool {
 func (x *ReplicaLoad) GetWork() float32 {
 	if x != nil {
 		return x.Work
+	}
+	return 0
+}
+
+func (x *ReplicaLoad) GetQueryWork() float32 {
+	if x != nil {
+		return x.QueryWork
+	}
+	return 0
+}
+
+func (x *ReplicaLoad) GetExecutionTime() float32 {
+	if x != nil {
+		return x.ExecutionTime
 	}
 	return 0
 }
@@ -1491,10 +1525,12 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\x06micros\x18\x02 \x01(\rR\x06micros\";\n" +
 	"\rZoneRoundTrip\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x16\n" +
-	"\x06micros\x18\x02 \x01(\rR\x06micros\"\xf1\x01\n" +
+	"\x06micros\x18\x02 \x01(\rR\x06micros\"\xb0\x02\n" +
 	"\n" +
 	"LoadReport\x12'\n" +
-	"\x0fprocessor_count\x18\x01 \x01(\rR\x0eprocessorCount\x12\x1d\n" +
+	"\x0fprocessor_count\x18\x01 \x01(\rR\x0eprocessorCount\x12\x14\n" +
+	"\x05cores\x18\x05 \x01(\x02R\x05cores\x12'\n" +
+	"\x0favailable_cores\x18\x06 \x01(\x02R\x0eavailableCores\x12\x1d\n" +
 	"\n" +
 	"busy_share\x18\x02 \x01(\x02R\tbusyShare\x12#\n" +
 	"\rprocess_share\x18\x03 \x01(\x02R\fprocessShare\x128\n" +
@@ -1502,11 +1538,14 @@ const file_internal_protocol_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x14 \x01(\x04R\tfreeBytes\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x15 \x01(\x04R\tdataBytes\"Y\n" +
+	"data_bytes\x18\x15 \x01(\x04R\tdataBytes\"\x9f\x01\n" +
 	"\vReplicaLoad\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x12\n" +
-	"\x04work\x18\x03 \x01(\x02R\x04work\"\xeb\x01\n" +
+	"\x04work\x18\x03 \x01(\x02R\x04work\x12\x1d\n" +
+	"\n" +
+	"query_work\x18\x04 \x01(\x02R\tqueryWork\x12%\n" +
+	"\x0eexecution_time\x18\x05 \x01(\x02R\rexecutionTime\"\xeb\x01\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -36,24 +37,26 @@ func (r *Reporter) GetBusyShare() float64 { return r.load.getBusyShare() }
 func (r *Reporter) sampleLoad() *nodepb.LoadReport {
 	now := r.Loop.GetElapsed()
 	period := now - r.load.sampleTime
-	if r.ReadCPUShares == nil || period <= 0 {
+	if r.ReadCPUUsage == nil || period <= 0 {
 		return nil
 	}
-	busyShare, processShare := r.ReadCPUShares()
-	busyShare = min(max(busyShare, 0), 1)
+	usage := r.ReadCPUUsage()
+	busyShare := min(max(usage.BusyShare, 0), 1)
 	r.load.addSample(busyShare, now)
-	r.ObserveLoad(busyShare, processShare)
-	r.Ticker.SetLoad(tick.Load{Period: period, BusyShare: r.GetBusyShare(), ProcessCores: processShare * float64(max(r.ProcessorCount, 1))})
+	r.ObserveLoad(busyShare, usage.ProcessShare)
+	r.Ticker.SetLoad(tick.Load{Period: period, BusyShare: r.GetBusyShare(), ProcessCores: usage.ProcessShare * usage.Cores})
 	report := &nodepb.LoadReport{
-		ProcessorCount: uint32(r.ProcessorCount),
-		BusyShare:      float32(busyShare), ProcessShare: float32(processShare),
+		ProcessorCount: uint32(math.Ceil(usage.Cores)), Cores: float32(usage.Cores), AvailableCores: float32(usage.AvailableCores),
+		BusyShare: float32(busyShare), ProcessShare: float32(usage.ProcessShare),
 	}
 	report.DataBytes, report.FreeBytes = r.ReadDiskUsage()
 	for hosted := range r.Directory.ListHosted {
 		if entry := hosted.Entry; hosted.Partition != nil && !entry.IsRetired.Load() {
+			work := hosted.Partition.TakeWork()
 			report.Replicas = append(report.Replicas, &nodepb.ReplicaLoad{
 				Partition: uint32(entry.ID), Leading: entry.Status.Load().Leading,
-				Work: float32(hosted.Partition.TakeWorkTime()) / float32(period),
+				Work: float32(work.EntryTime) / float32(period), QueryWork: float32(work.QueryTime) / float32(period),
+				ExecutionTime: float32(work.ExecutionTime) / float32(period),
 			})
 		}
 	}
@@ -64,14 +67,16 @@ func (r *Reporter) decodeLoad(report *nodepb.LoadReport) *topology.LoadReport {
 	if report == nil {
 		return nil
 	}
-	load := &topology.LoadReport{
-		ProcessorCount: int(report.ProcessorCount), DataBytes: report.DataBytes, FreeBytes: report.FreeBytes,
+	cores := cmp.Or(report.Cores, float32(report.ProcessorCount))
+	load := &topology.LoadReport{DataBytes: report.DataBytes, FreeBytes: report.FreeBytes, CPUUsage: topology.CPUUsage{
+		Cores: float64(cores), AvailableCores: float64(cmp.Or(report.AvailableCores, cores)),
 		BusyShare: float64(report.BusyShare), ProcessShare: float64(report.ProcessShare),
-	}
+	}}
 	for _, replica := range report.Replicas {
 		if int(replica.Partition) < len(r.Directory.GetPartitions()) {
 			load.Replicas = append(load.Replicas, topology.ReplicaLoad{
-				GroupIndex: int(replica.Partition), IsLeading: replica.Leading, Work: float64(replica.Work),
+				GroupIndex: int(replica.Partition), Work: float64(replica.Work),
+				QueryWork: float64(replica.QueryWork), ExecutionTime: float64(replica.ExecutionTime),
 			})
 		}
 	}

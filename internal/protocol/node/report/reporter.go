@@ -27,10 +27,9 @@ type Reporter struct {
 	Network   network.Network
 	Directory directory.Directory
 	Catalogs  *catalogcache.Cache
-	// ProcessorCount, ReadCPUShares and ReadDiskUsage are those of node.Config.
-	ProcessorCount int
-	ReadCPUShares  func() (busyShare, processShare float64)
-	ReadDiskUsage  func() (dataBytes, freeBytes uint64)
+	// ReadCPUUsage and ReadDiskUsage are those of node.Config.
+	ReadCPUUsage  func() topology.CPUUsage
+	ReadDiskUsage func() (dataBytes, freeBytes uint64)
 	// Ticker and ObserveLoad are told each sample of the load.
 	ObserveLoad        func(busyShare, processShare float64)
 	Ticker             *tick.Ticker

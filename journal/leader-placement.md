@@ -1,0 +1,1 @@
+# Placing leaders by their work
