@@ -252,8 +252,9 @@ type Outbox struct {
 	ReconcileSince time.Time `json:"reconcile_since,omitzero"`
 	// Hold is set while no call is made because payments have not been matched.
 	Hold *PaymentHold `json:"hold,omitempty"`
-	// Partition 0 counts the cluster's lost payments that are not acknowledged, and the open ones among them.
+	// Partition 0 counts the cluster's lost payments and lost decisions that are not acknowledged, and the open ones among both.
 	LostPaymentCount     uint64 `json:"lost_payment_count,omitempty"`
+	LostDecisionCount    uint64 `json:"lost_decision_count,omitempty"`
 	OpenLostPaymentCount uint64 `json:"open_lost_payment_count,omitempty"`
 	// LastError describes the current leader's newest call that gave no definite answer.
 	LastError   string    `json:"last_error,omitempty"`

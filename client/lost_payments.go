@@ -18,6 +18,8 @@ type PaymentHold struct {
 	// "earlier_cut", "new_archive", "accepted_loss", "earlier_protocol", "unreadable_history" or "lost_payment".
 	Causes []string  `json:"causes,omitempty"`
 	Stage  HoldStage `json:"stage"`
+	// RefusesCommands is true while the partition takes no new command, until the lost decisions are listed and no lost deployment is open.
+	RefusesCommands bool `json:"refuses_commands"`
 	// NeedsStatement is true if the comparison cannot use the gateway's listing. See [Client.SupplyStatement].
 	NeedsStatement bool `json:"needs_statement"`
 	// A statement must cover the period from StatementSince to StatementUntil.
@@ -52,9 +54,11 @@ type LostPayment struct {
 	Body         json.RawMessage `json:"body"`
 	HasOtherBody bool            `json:"has_other_body"`
 	// State is "open", which keeps payments held, "accepted" by the module, "resubmitted" or "overridden".
-	// If Key has the form "action:target@time", the record is no payment, and Body describes an operator's decision
-	// that the history lacks. It is "open" while it needs a remedy, and otherwise "decision".
+	// A decision is "open" while it needs a remedy, and otherwise "decision".
 	State string `json:"state"`
+	// IsDecision is true if the record is no payment. Key then has the form
+	// "action:target@time", and Body describes an operator's decision that the history lacks.
+	IsDecision bool `json:"is_decision"`
 	// Detail says why an open payment has not been accepted, or names the remedy of an open decision.
 	Detail       string `json:"detail,omitempty"`
 	Acknowledged bool   `json:"acknowledged"`

@@ -225,7 +225,7 @@ func (n *nightlyTest) requireLostTransfer(hasOtherBody bool) {
 	require.JSONEq(n, `{"provider_id": "r01/P", "claim_ids": ["A", "B"], "amount_cents": 8000}`, string(lost.Body))
 	require.Equal(n, "accepted", lost.State)
 	require.Equal(n, hasOtherBody, lost.HasOtherBody)
-	require.Contains(n, n.run(0, "status").stdout, "1 lost payments or decisions need an operator")
+	require.Contains(n, n.run(0, "status").stdout, "1 lost payments and 0 lost decisions need an operator")
 	n.run(0, "effects", "acknowledge", lost.Key)
 	require.Empty(n, n.run(0, "effects", "lost", "--json").stdout)
 }

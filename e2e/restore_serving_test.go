@@ -64,13 +64,8 @@ func TestRestoreCountsExactlyIfItHasServed(t *testing.T) {
 		// A file in place of the epoch's directory fails each write of a segment, and no comparison.
 		epochName := fmt.Sprintf("%016x", epochID)
 		require.NoError(t, errors.Join(os.WriteFile(filepath.Join(hiddenPath, epochName), nil, 0o600), os.Remove(ledgerPath), os.Rename(hiddenPath, ledgerPath)))
-		waitUntil(t, func() error {
-			result, err := nodes[0].client.Submit(t.Context(), l.buildRegistration(nodes[0].client, 0))
-			if err == nil {
-				require.Equal(t, epochID, result.Receipt.Epoch)
-			}
-			return err
-		})
+		// It answers queries, but the command gate waits for a segment.
+		l.waitForStatus(nodes[0].client, 0, func(status client.PartitionStatus) bool { return status.Serving && status.Epoch == epochID })
 		nodes[0].Kill()
 		nodes[1].Kill()
 		require.NoError(t, os.Remove(filepath.Join(ledgerPath, epochName)))

@@ -62,6 +62,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [stable-decisions](stable-decisions.md): Operators' decisions are acknowledged once a restore keeps them
 - [finished-keys](finished-keys.md): A payment hold that reads no old rows
 - [manual-hold](manual-hold.md): One manual hold in place of automatic repairs of lost history
+- [command-gate](command-gate.md): One gate after discarded history, in place of the bars of lost deployments
 - [payment-matching](payment-matching.md): Payment matching after a loss of history
 - [resumable-matching](resumable-matching.md): Matching that keeps its progress
 - [key-scope](key-scope.md): Key scopes, and answers that settle

@@ -74,6 +74,7 @@ func (s *holdSummary) addOutbox(outbox client.Outbox) {
 	}
 	s.hold.Causes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.hold.Causes, outbox.Hold.Causes))))
 	s.hold.NeedsStatement = s.hold.NeedsStatement || outbox.Hold.NeedsStatement
+	s.hold.RefusesCommands = s.hold.RefusesCommands || outbox.Hold.RefusesCommands
 }
 
 func (s *holdSummary) describe() string {
@@ -84,17 +85,27 @@ func (s *holdSummary) describe() string {
 	}
 	reason := "the gateway's listing has not been matched yet; that waits for request_timeout, and the nodes log any further delay"
 	switch {
+	case s.hold.RefusesCommands && s.openCount > 0:
+		reason = "commands are refused too while 'quorate effects lost' has an open deploy or unreadable decision; deal with it as its detail says"
+		if s.hold.NeedsStatement {
+			reason += ", and then " + s.describeStatement()
+		}
 	case s.hold.NeedsStatement:
-		reason = fmt.Sprintf("'quorate effects match' needs the gateway's statement from %s to %s",
-			s.hold.StatementSince.Format(time.RFC3339Nano), s.hold.StatementUntil.Format(time.RFC3339Nano))
+		reason = s.describeStatement()
 	case s.hold.Stage == client.HoldAwaitingRelease:
 		reason = "check 'quorate effects lost', repeat what was lost, and then run 'quorate effects release'"
 	case s.hold.Stage == client.HoldReleasing && s.openCount > 0:
-		reason = fmt.Sprintf("%d lost payments or decisions are open; see 'quorate effects lost'", s.openCount)
+		reason = fmt.Sprintf("%d lost payments or decisions are open; see 'quorate effects lost'. The decisions come first: "+
+			"repeat those that must hold, and close them with 'quorate effects acknowledge --decisions'", s.openCount)
 	case s.hold.Stage == client.HoldReleasing:
 		reason = "the release is in progress; the nodes log any delay"
 	}
 	return fmt.Sprintf("payments are held on %d partitions%s: %s", s.partitionCount, describeCauses(s.hold), reason)
+}
+
+func (s *holdSummary) describeStatement() string {
+	return fmt.Sprintf("'quorate effects match' needs the gateway's statement from %s to %s",
+		s.hold.StatementSince.Format(time.RFC3339Nano), s.hold.StatementUntil.Format(time.RFC3339Nano))
 }
 
 // describeEnd says what follows the end of gateway's hold.
@@ -141,12 +152,12 @@ func requireNoHold(summary holdSummary, err error) error {
 	return err
 }
 
-// newOpenDetector reports that payments have stayed open for longer than a module needs to accept them.
+// newOpenDetector reports that records have stayed open for longer than a module needs to accept them, or matching to open the command gate.
 func newOpenDetector() func(holdSummary) bool {
 	const stableTime = 10 * time.Second
 	openCount, changeTime := uint64(0), time.Now()
 	return func(summary holdSummary) bool {
-		if summary.openCount != openCount || summary.hold.Stage != client.HoldReleasing {
+		if summary.openCount != openCount || summary.hold.Stage != client.HoldReleasing && !summary.hold.RefusesCommands {
 			openCount, changeTime = summary.openCount, time.Now()
 		}
 		return openCount > 0 && time.Since(changeTime) > stableTime
@@ -235,29 +246,30 @@ func (c *effectsLostCommand) printPayments(payments []client.LostPayment) error 
 }
 
 type effectsAcknowledgeCommand struct {
-	Keys   []string `arg:"" optional:"" help:"Keys, as 'effects lost' shows them."`
-	All    bool     `help:"Acknowledge every lost payment and decision."`
-	Booked bool     `help:"Close the open payments, which you have booked with the module's own commands, and the open decisions."`
-	Note   string   `placeholder:"TEXT" help:"Reason, which the audit log records."`
+	Keys      []string `arg:"" optional:"" help:"Keys, as 'effects lost' shows them."`
+	Decisions bool     `help:"Close every open lost decision, once you have repeated those that must hold. The lost payments stay."`
+	All       bool     `help:"Acknowledge every lost payment and decision."`
+	Booked    bool     `help:"Close the open payments, which you have booked with the module's own commands, and the open decisions."`
+	Note      string   `placeholder:"TEXT" help:"Reason, which the audit log records."`
 	gatewayNameFlags
 }
 
 func (c *effectsAcknowledgeCommand) Run(ctx context.Context) error {
-	if c.All == (len(c.Keys) > 0) {
-		return newUsageError("expected either keys or --all")
+	if selections := []bool{len(c.Keys) > 0, c.Decisions, c.All}; len(slices.DeleteFunc(selections, func(isSet bool) bool { return !isSet })) != 1 {
+		return newUsageError("expected either keys, --decisions or --all")
 	}
 	return c.useOneGateway(ctx, func(clusterClient *client.Client) error {
-		if c.All {
-			payments, err := listLostPayments(ctx, clusterClient, c.Gateway, false)
+		if len(c.Keys) == 0 {
+			records, err := listLostPayments(ctx, clusterClient, c.Gateway, false)
+			if err == nil {
+				c.Keys, err = c.selectKeys(records)
+			}
 			if err != nil {
 				return err
 			}
-			for _, payment := range payments {
-				c.Keys = append(c.Keys, payment.Key)
-			}
 		}
 		for keys := range slices.Chunk(c.Keys, client.MaxAcknowledgedKeyCount) {
-			acknowledgement := client.Acknowledgement{Keys: keys, Booked: c.Booked, Note: c.Note}
+			acknowledgement := client.Acknowledgement{Keys: keys, Booked: c.Booked || c.Decisions, Note: c.Note}
 			if err := clusterClient.AcknowledgeLostPayments(ctx, c.Gateway, acknowledgement); err != nil {
 				return err
 			}
@@ -265,6 +277,27 @@ func (c *effectsAcknowledgeCommand) Run(ctx context.Context) error {
 		fmt.Printf("Acknowledged %d lost payments or decisions of gateway %s.\n", len(c.Keys), c.Gateway)
 		return nil
 	})
+}
+
+// selectKeys returns those of --decisions or --all.
+func (c *effectsAcknowledgeCommand) selectKeys(records []client.LostPayment) (keys []string, _ error) {
+	openDecisionCount, hasUnofferedPayment := 0, false
+	for _, record := range records {
+		isOpen := record.State == "open"
+		if isOpen && record.IsDecision {
+			openDecisionCount++
+		}
+		hasUnofferedPayment = hasUnofferedPayment || isOpen && record.Detail == ""
+		if c.All || isOpen && record.IsDecision {
+			keys = append(keys, record.Key)
+		}
+	}
+	// No payment is offered to its module while a decision is open, so a release cannot help.
+	if c.All && openDecisionCount > 0 && (hasUnofferedPayment || !c.Booked) {
+		return nil, fmt.Errorf("%d lost decisions are open; repeat those that must hold, and close them with "+
+			"'quorate effects acknowledge --decisions'; then run 'quorate effects release'", openDecisionCount)
+	}
+	return keys, nil
 }
 
 type effectsMatchCommand struct {
@@ -301,8 +334,11 @@ func describeMatching(outbox client.Outbox) (description string) {
 	} else if hold != nil {
 		description = fmt.Sprintf("; %s is held until its payments are matched", outbox.Gateway)
 	}
-	if outbox.LostPaymentCount > 0 {
-		description += fmt.Sprintf("; %d lost payments or decisions need an operator", outbox.LostPaymentCount)
+	if outbox.Hold != nil && outbox.Hold.RefusesCommands {
+		description += "; commands wait for 'quorate effects lost' to have no open deployment"
+	}
+	if outbox.LostPaymentCount > 0 || outbox.LostDecisionCount > 0 {
+		description += fmt.Sprintf("; %d lost payments and %d lost decisions need an operator", outbox.LostPaymentCount, outbox.LostDecisionCount)
 	}
 	return description
 }

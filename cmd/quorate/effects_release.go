@@ -15,8 +15,9 @@ type effectsReleaseCommand struct {
 
 func (c *effectsReleaseCommand) Run(ctx context.Context) error {
 	return c.useOneGateway(ctx, func(clusterClient *client.Client) error {
+		staysOpen := newOpenDetector()
 		summary, err := waitForHold(ctx, clusterClient, c.Gateway, func(summary holdSummary) bool {
-			return c.OriginalArchive || summary.needsOperator() || summary.hold.Stage == client.HoldReleasing
+			return c.OriginalArchive || summary.needsOperator() || summary.hold.Stage == client.HoldReleasing || staysOpen(summary)
 		})
 		switch {
 		case err != nil:

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/library/config"
 )
 
 // gatewayNameFlags select gateways on all partitions.
@@ -21,6 +22,9 @@ func (f *gatewayNameFlags) listGateways(ctx context.Context, clusterClient *clie
 		return []string{f.Gateway}, nil
 	}
 	gateways := slices.Clone(status.Gateways)
+	if len(gateways) == 0 && hasPlaceholderOutbox(status) {
+		return []string{config.PlaceholderGateway}, nil
+	}
 	if len(gateways) == 0 {
 		// A node that has yet to be upgraded does not list its config.
 		modules, err := clusterClient.ListModules(ctx)
@@ -37,6 +41,13 @@ func (f *gatewayNameFlags) listGateways(ctx context.Context, clusterClient *clie
 		return nil, errors.New("the cluster lists no gateway; name one with --gateway")
 	}
 	return slices.Compact(gateways), nil
+}
+
+// hasPlaceholderOutbox reports whether a cluster without a gateway has, or has had, a hold.
+func hasPlaceholderOutbox(status *client.Status) bool {
+	return slices.ContainsFunc(status.Partitions, func(partition client.PartitionStatus) bool {
+		return slices.ContainsFunc(partition.Outboxes, func(outbox client.Outbox) bool { return outbox.Gateway == config.PlaceholderGateway })
+	})
 }
 
 // addUnconfiguredGateways adds those that another node may call, although the config of the one that answered lacks them.

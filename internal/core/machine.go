@@ -166,6 +166,7 @@ func (m *Machine) applyItems(data []byte) {
 	boundFirstReconciliation(m.metadata, entry)
 	m.finalizeFence(entry.UnixNanos)
 	m.correctFence(entry)
+	m.losses.RecordAcceptedLoss(entry)
 	m.runner.RenewCommandSeed(entry)
 	m.entry.Budget = state.NewEntryBudget(m.metadata.Version, entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)

@@ -48,6 +48,8 @@ func (o *operationRunner) applyMatchingStep(identity state.RequestIdentity, oper
 		refusal = g.ChangeManualHold(step.ChangeManualHold)
 	case *wire.MatchingStep_SaveListing:
 		refusal = g.SaveListingSegment(step.SaveListing)
+	case *wire.MatchingStep_AdmitCommands:
+		refusal = o.losses.AdmitCommands(step.AdmitCommands)
 	default:
 		refusal = state.NewRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}

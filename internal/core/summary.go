@@ -31,6 +31,7 @@ func (m *Machine) Summarize() Summary {
 		Archive:          getArchiveProgress(m.metadata, m.lineage.ListEpochs(), &m.channels),
 		PeerPositions:    m.channels.GetPositions(),
 		AllChannelsAgree: m.channels.DoAllChannelsAgree(),
+		HasAcceptedLoss:  m.losses.IsLossUnreleased(m.metadata.AcceptedLossEpoch),
 
 		DecidedReferenceVersion: m.references.GetDecidedVersion(),
 	}

@@ -1,6 +1,6 @@
 # A cancelled job runs after a restore of a cluster without a gateway
 
-**Fixed for an earlier cut.** Found by a model tester, on real processes.
+**Fixed.** Found by a model tester, on real processes.
 
 **How it showed.** `backup restore --until` omitted `jobs cancel`, and printed that nothing is sent until `effects release`. The job ran when it was due, and `effects lost` exited with "the cluster lists no gateway".
 With a gateway, the job waits and the cancellation is an open lost decision.
@@ -15,7 +15,7 @@ Pausing every job in the restored state was not built: it needs a new log item, 
 
 **Cost.** Jobs of such a cluster wait for `effects release`, and briefly after each later cold start. If an earlier release has restored a cluster to an earlier cut, its next restore inherits that cause once.
 
-**Open.** Without a gateway, a restore onto a new archive or an accepted loss still begins no hold by itself. No fix of those was built.
-`TestCancellationThatIsLostWithTheArchiveStopsTheJobWithoutAGateway` is the expected failure.
+**Later.** A restore onto a new archive and an accepted loss still began no hold. With [the command gate](../command-gate.md), every cause that discards history holds the placeholder, and no other cold start does.
+`TestCancellationThatIsLostWithTheArchiveStopsTheJobWithoutAGateway` covers the first.
 
 **Test.** `TestLostCancellationStopsTheJobWithoutAGateway`. It sets the config that the restore writes.

@@ -1,4 +1,4 @@
-# A lost deployment that cannot be read bars no version (open for the fourth release's archives)
+# A lost deployment that cannot be read bars no version
 
 **Found by** a model tester, by reading the fix of [`barred_version_runs_after_restore`](barred_version_runs_after_restore.md).
 
@@ -23,3 +23,6 @@ Failed reads continue during the hold, with a delay that doubles from 1 s to 512
 
 **Tests.** `TestLostDeploymentBarsWithoutThePartitionsOwnSegment` and `TestBarReturnsOnceItsSegmentIsReadable` fail without their fixes. `TestDeploymentThatTheFourthReleaseHasArchivedBarsWithoutItsSegment` is the expected failure.
 On real processes, both partitions refused the version with the damaged segments, and without them in three locations, also after another cold start. Without the record, the bar came 2.3 s after the repair of the segments.
+
+**Closed** by [the command gate](../command-gate.md), which removed the search and its records. `TestUnreadableHistoryStopsCommandsUntilItIsAcknowledged` and
+`TestAcceptedLossClosesTheGateOfEachPeerThatHadAColdStart` replace the tests above.

@@ -42,8 +42,6 @@ type Segment struct {
 	Leaves []byte
 	// ChangeBlocks are those of the entries during which the change feed was enabled.
 	ChangeBlocks [][]byte
-	// RequiringVersions is for the reader to set, to the versions with Module.Required that Leaves activate.
-	RequiringVersions []*wire.ModuleVersion
 }
 
 // IsFull is true for each Segment that a limit of its size has ended.

@@ -15,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/version"
 )
 
 // ComparisonStage is how far the comparison with one peer has come in the current epoch.
@@ -102,6 +103,10 @@ func (t *Table) recordComparison(channel *corepb.Channel, batch *corepb.ChannelB
 	if channel.ComparedEpoch = t.lineage.GetEpoch(); stage == StageConfirmed {
 		stepChannelConfirmed.Record()
 		channel.ConfirmedEpoch = t.lineage.GetEpoch()
+		// This partition may have lost its part of the same history, without a trace in the archive.
+		if batch.HasAcceptedLoss && version.CommandGate.AppliesAt(t.metadata.Version) {
+			t.metadata.AcceptedLossEpoch = t.lineage.GetEpoch()
+		}
 		index, _ := slices.BinarySearch(t.comparison.unconfirmedPeers, group.ID(channel.Peer))
 		t.comparison.unconfirmedPeers = slices.Delete(t.comparison.unconfirmedPeers, index, index+1)
 	}

@@ -213,6 +213,7 @@ func (t *Table) BuildEarlierBatch(
 		LoggedReceiverEpoch:  channel.PeerEpoch,
 		ComparisonRequested:  channel.Stage != StageConfirmed,
 		AllChannelsAgree:     summary.AllChannelsAgree,
+		HasAcceptedLoss:      summary.HasAcceptedLoss,
 
 		DecidedReferenceVersion: summary.DecidedReferenceVersion,
 	}

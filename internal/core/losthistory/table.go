@@ -158,16 +158,22 @@ func (g Gateway) readPayment(key string) *wire.LostPayment {
 func (g Gateway) replacePayment(previous, next *wire.LostPayment) {
 	matching := g.changeState()
 	wasOpen := previous == nil || previous.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN
-	if previous == nil {
+	if next.IsCountedDecision = previous.GetIsCountedDecision(); previous == nil {
 		matching.OpenCount++
 		matching.UnacknowledgedCount++
+		if next.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_DECISION && version.DecisionCounts.AppliesAt(g.table.metadata.Version) {
+			next.IsCountedDecision = true
+			matching.UnacknowledgedDecisionCount++
+		}
 	}
 	if wasOpen && next.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN {
 		matching.OpenCount--
 		next.ClosedUnixNanos = g.table.metadata.LogUnixNanos
 	}
 	if next.IsAcknowledged && !previous.GetIsAcknowledged() {
-		matching.UnacknowledgedCount--
+		if matching.UnacknowledgedCount--; next.IsCountedDecision {
+			matching.UnacknowledgedDecisionCount--
+		}
 	}
 	g.table.store.WriteRecord(MakePaymentKey(state.LostPaymentPrefix, g.Gateway, next.Key), next)
 }

@@ -19,8 +19,8 @@ type Summary struct {
 
 	// PeerPositions is a session token.
 	PeerPositions []byte
-	// AllChannelsAgree is that of a ChannelBatch.
-	AllChannelsAgree bool
+	// AllChannelsAgree and HasAcceptedLoss are those of a ChannelBatch.
+	AllChannelsAgree, HasAcceptedLoss bool
 	// DecidedReferenceVersion is that of a ChannelBatch.
 	DecidedReferenceVersion uint64
 }

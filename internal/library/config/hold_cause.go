@@ -18,3 +18,8 @@ const (
 	// HoldCauseLostPayment means that a gateway has paid a key that the history lacks, has with another body, or has declined.
 	HoldCauseLostPayment HoldCause = "lost_payment"
 )
+
+// DiscardsHistory is true if an operator has chosen to continue without acknowledged history.
+func (c HoldCause) DiscardsHistory() bool {
+	return c == HoldCauseEarlierCut || c == HoldCauseNewArchive || c == HoldCauseAcceptedLoss
+}

@@ -6,6 +6,7 @@ package schema
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
@@ -43,10 +44,45 @@ func CheckFallback(versions []*wire.ModuleVersion, fallback *wire.Manifest) erro
 // FindMissingName returns the first of required, another version's Module.Required, that target neither declares nor drops, or "".
 func FindMissingName(required []string, target *wire.Manifest) string {
 	set := newNameSet(target)
-	if index := slices.IndexFunc(required, func(name string) bool { return !set.stored[name] && !set.dropped[name] }); index >= 0 {
+	if index := slices.IndexFunc(required, func(name string) bool { return !set.stored[name] && !set.dropsName(name) }); index >= 0 {
 		return required[index]
 	}
 	return ""
+}
+
+// DeclaresNames reports whether manifest has all of names. One that it drops does not count.
+func DeclaresNames(manifest *wire.Manifest, names []string) bool {
+	set := newNameSet(manifest)
+	return !slices.ContainsFunc(names, func(name string) bool { return !set.stored[name] })
+}
+
+// dropsName reports whether the version drops name, or a name that contains it.
+func (s nameSet) dropsName(name string) bool {
+	for ; name != ""; name = getParentName(name) {
+		if s.dropped[name] {
+			return true
+		}
+	}
+	return false
+}
+
+// getParentName returns the storedName that has name among its children, or "".
+func getParentName(name string) string {
+	kind, path, _ := strings.Cut(name, " ")
+	switch end, dotIndex := strings.LastIndex(path, "/"), strings.LastIndex(path, "."); {
+	case end < 0:
+		return ""
+	case dotIndex > end && (kind == "field" || kind == "payload"):
+		return kind + " " + path[:dotIndex]
+	case kind == "field" && strings.Contains(path[:end], "/"):
+		return "table " + path[:end]
+	case kind == "field":
+		return "reference " + path[:end]
+	case kind == "table" || kind == "timer":
+		return "entity " + path[:end]
+	default:
+		return "effect " + path[:end]
+	}
 }
 
 // findUnmetRequirement returns the first version of target's module that requires names that target lacks, or nil.

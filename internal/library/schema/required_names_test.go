@@ -1,13 +1,12 @@
 package schema
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 const requiredName = "field account/balances/address"
@@ -39,14 +38,26 @@ func TestRequiredNameMustBeDeclared(t *testing.T) {
 	require.ErrorContains(t, CheckCompatibility(nil, manifest), "is listed in Module.Required, but the module does not declare it")
 }
 
-// A rollback to this version is allowed, so the bar of a lost deployment should end with it too.
+// A rollback to this version is allowed, so it also closes a lost deployment.
 func TestVersionThatDropsTheParentLacksNoRequiredName(t *testing.T) {
 	withoutEntity := schematest.NewManifest()
 	withoutEntity.Dropped = []string{"entity account"}
-	knownbug.ExpectFailure(t, "bar_ignores_dropped_parent", func() error {
-		if name := FindMissingName([]string{requiredName}, withoutEntity); name != "" {
-			return fmt.Errorf("%q is missing, although its entity type is dropped", name)
+	require.Empty(t, FindMissingName([]string{requiredName}, withoutEntity))
+	require.Equal(t, "table account.old/rows", FindMissingName([]string{"table account.old/rows"}, withoutEntity))
+}
+
+func TestParentNameReversesTheListOfStoredNames(t *testing.T) {
+	manifest := newStoringManifest()
+	nested := []*wire.Field{{Name: "outer", Fields: []*wire.Field{{Name: "inner"}}}}
+	manifest.Effects = append(manifest.Effects, &wire.Effect{Name: "pay.v2", Gateway: "bank.eu", Callback: "paid", Payload: nested})
+	manifest.EntityTypes = append(manifest.EntityTypes, &wire.EntityType{Name: "a.b", Timers: []string{"c.d"}, Tables: []*wire.Table{{Name: "e.f", Row: nested}}})
+	var verifyChildren func(parent storedName)
+	verifyChildren = func(parent storedName) {
+		for _, child := range parent.children {
+			require.Equal(t, parent.text, getParentName(child.text), child.text)
+			verifyChildren(child)
 		}
-		return nil
-	})
+	}
+	verifyChildren(storedName{children: listStoredNames(manifest)})
+	require.Equal(t, "reference prices", getParentName("field prices/cents"))
 }

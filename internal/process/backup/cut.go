@@ -36,7 +36,7 @@ type Archive interface {
 	CheckEnd(ctx context.Context, end ledger.End) error
 	FindAcceptedLoss(ctx context.Context, partition group.ID, epochs []*corepb.Epoch) (uint64, error)
 	FindLastGap(ctx context.Context, partition group.ID) (uint64, error)
-	ListTails(ctx context.Context, end ledger.End, cluster *config.Cluster) ([]ledger.Tail, error)
+	CompareEnd(ctx context.Context, end ledger.End, cluster *config.Cluster) (ledger.Comparison, error)
 	ReadLastRestore(ctx context.Context, clusterID string) (ledger.Restore, error)
 	ReadKeptLineage(ctx context.Context, partition group.ID, selected *ledger.Lineage, keptEpochs []ledger.KeptEpoch) (*ledger.Lineage, error)
 	ReadLineage(ctx context.Context, partition group.ID, epoch uint64) (*ledger.Lineage, error)

@@ -23,11 +23,10 @@ func (b *cutBuilder) listHoldCauses(ctx context.Context, gateways []config.Gatew
 			_, releasedTime := config.SplitClusterID(state.GetReleasedClusterId())
 			return releasedTime >= restoreTime
 		}
-		heldGateways := gateways
-		if len(gateways) == 0 && slices.Contains(earlierCauses, config.HoldCauseEarlierCut) {
-			heldGateways, earlierCauses = []config.Gateway{{Name: config.PlaceholderGateway}}, []config.HoldCause{config.HoldCauseEarlierCut}
+		if len(gateways) == 0 { // No release ends the other causes.
+			earlierCauses = slices.DeleteFunc(slices.Clone(earlierCauses), func(cause config.HoldCause) bool { return !cause.DiscardsHistory() })
 		}
-		if slices.ContainsFunc(partitions, func(p *restoredPartition) bool { return !p.hasRelease(heldGateways, isOfLaterCluster) }) {
+		if slices.ContainsFunc(partitions, func(p *restoredPartition) bool { return !p.hasRelease(gateways, isOfLaterCluster) }) {
 			causes = append(causes, earlierCauses...)
 		}
 	}
@@ -97,11 +96,13 @@ func (p *restoredPartition) listAcceptedLosses(ctx context.Context, archive Arch
 	return causes, err
 }
 
-// hasRelease reports whether isReleased holds for the state of each of gateways, which may be nil.
+// hasRelease reports whether isReleased holds for the state, which may be nil, of each of gateways or else of the placeholder.
 func (p *restoredPartition) hasRelease(gateways []config.Gateway, isReleased func(*wire.MatchingState) bool) bool {
 	states := map[string]*wire.MatchingState{}
 	for _, outbox := range p.machine.GetOutboxes().ListOutboxes() {
 		states[outbox.Gateway] = outbox.Matching
 	}
-	return !slices.ContainsFunc(gateways, func(gateway config.Gateway) bool { return !isReleased(states[gateway.Name]) })
+	return !slices.ContainsFunc(config.AddPlaceholderGateway(gateways), func(gateway config.Gateway) bool {
+		return !isReleased(states[gateway.Name])
+	})
 }

@@ -94,7 +94,8 @@ func (p *restoredPartition) checkUnarchivedEpoch(ctx context.Context, options *C
 	if err != nil {
 		return err
 	}
-	tails, err := options.Archive.ListTails(ctx, end, options.Manifest.Cluster)
+	comparison, err := options.Archive.CompareEnd(ctx, end, options.Manifest.Cluster)
+	tails := comparison.Tails
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrArchive, err)
 	}

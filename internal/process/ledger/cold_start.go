@@ -41,9 +41,16 @@ func (a *Archive) FindAcceptedLoss(ctx context.Context, partition group.ID, epoc
 	return epochID, err
 }
 
-// ListTails returns what other epochs of cluster have archived beyond end, unless an operator has accepted its loss,
-// in ascending order of epoch. It fails for a location that lacks end, unless that proves a loss all the same.
-func (a *Archive) ListTails(ctx context.Context, end End, cluster *config.Cluster) (tails []Tail, _ error) {
+// Comparison is what the archive shows beyond an End.
+type Comparison struct {
+	// Tails is what other epochs of the cluster have archived there, unless an operator has accepted its loss, in ascending order of epoch.
+	Tails []Tail
+	// AcceptedEpochID is the last epoch without a segment that began with an accepted loss or at an accepted gap, or 0.
+	AcceptedEpochID uint64
+}
+
+// CompareEnd fails for a location that lacks end, unless that proves a loss all the same.
+func (a *Archive) CompareEnd(ctx context.Context, end End, cluster *config.Cluster) (comparison Comparison, _ error) {
 	err := a.usePinned(ctx, func(pinned *Archive) error {
 		endErr, err := pinned.runReadsAtEnd(ctx, end,
 			func() error {
@@ -51,21 +58,21 @@ func (a *Archive) ListTails(ctx context.Context, end End, cluster *config.Cluste
 				return err
 			},
 			func() (err error) {
-				tails, err = pinned.findTails(ctx, end, cluster)
+				comparison, err = pinned.findTails(ctx, end, cluster)
 				return err
 			})
-		if err != nil || slices.ContainsFunc(tails, func(tail Tail) bool { return tail.Entry == nil }) {
+		if err != nil || slices.ContainsFunc(comparison.Tails, func(tail Tail) bool { return tail.Entry == nil }) {
 			return err
 		}
 		return endErr
 	})
-	return tails, err
+	return comparison, err
 }
 
-func (a *Archive) findTails(ctx context.Context, end End, cluster *config.Cluster) (tails []Tail, _ error) {
+func (a *Archive) findTails(ctx context.Context, end End, cluster *config.Cluster) (comparison Comparison, _ error) {
 	var (
-		acceptedID uint64
-		epochIDs   []uint64
+		acceptedID           uint64
+		epochIDs, gapIndexes []uint64
 	)
 	err := a.runDistinctReads(ctx,
 		func() (err error) {
@@ -75,23 +82,32 @@ func (a *Archive) findTails(ctx context.Context, end End, cluster *config.Cluste
 		func() (err error) {
 			epochIDs, err = a.listNumbers(ctx, getPartitionPrefix(end.Partition), "/")
 			return err
+		},
+		func() (err error) {
+			gapIndexes, err = a.listNumbers(ctx, getGapPrefix(end.Partition), "")
+			return err
 		})
 	if err != nil {
-		return nil, err
+		return comparison, err
 	}
 	// The epoch that has archived end has passed this comparison with all earlier ones.
-	firstID := max(FindArchivingEpoch(end.Epochs, end.Index), acceptedID)
+	archivingID, lastEpoch := FindArchivingEpoch(end.Epochs, end.Index), end.Epochs[len(end.Epochs)-1]
+	if !lastEpoch.Genesis && slices.Contains(gapIndexes, end.Index) {
+		comparison.AcceptedEpochID = lastEpoch.Id
+	} else if acceptedID > archivingID {
+		comparison.AcceptedEpochID = acceptedID
+	}
 	for _, epochID := range epochIDs {
-		if epochID < firstID || epochID == end.Epochs[len(end.Epochs)-1].Id {
+		if epochID < max(archivingID, acceptedID) || epochID == lastEpoch.Id {
 			continue
 		}
 		if tail, found, err := a.findTail(ctx, end, epochID, cluster); err != nil {
-			return nil, err
+			return Comparison{}, err
 		} else if found {
-			tails = append(tails, tail)
+			comparison.Tails = append(comparison.Tails, tail)
 		}
 	}
-	return tails, nil
+	return comparison, nil
 }
 
 // findTail reads no object unless the segments' names reach beyond end.

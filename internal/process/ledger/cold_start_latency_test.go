@@ -25,18 +25,12 @@ func TestReadsOfAColdStartShareTheirRoundTrips(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		archive := openTimedLocations(true, backend)
 		comparisonCount := countRoundTrips(func() {
-			tails, err := archive.ListTails(t.Context(), end, cluster)
+			comparison, err := archive.CompareEnd(t.Context(), end, cluster)
 			require.NoError(t, err)
-			require.Empty(t, tails)
+			require.Empty(t, comparison.Tails)
 		})
-		searchCount := countRoundTrips(func() {
-			deployments, err := archive.ListLostDeployments(t.Context(), end, p.unixNanos)
-			require.NoError(t, err)
-			require.Empty(t, deployments)
-		})
-		t.Logf("round trips after six epochs: %d in the comparison, %d in the search", comparisonCount, searchCount)
-		// The checks of a sole endpoint before and after the reads take 4 + 1 round trips, and 1 + 1 once the end's name is known.
+		t.Logf("round trips after six epochs: %d", comparisonCount)
+		// The checks of a sole endpoint before and after the reads take 4 + 1 round trips.
 		require.LessOrEqual(t, comparisonCount, 5+5)
-		require.LessOrEqual(t, searchCount, 7+2)
 	})
 }

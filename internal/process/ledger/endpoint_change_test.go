@@ -1,15 +1,12 @@
 package ledger_test
 
 import (
-	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/process/blobstore/faultstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 )
@@ -29,33 +26,20 @@ func TestChangeOfEndpointHidesNoLossFromAColdStart(t *testing.T) {
 	p.runCommands(1)
 	segment, err := p.GetLedger().ReadSegment()
 	require.NoError(t, err)
-	segment.RequiringVersions = []*wire.ModuleVersion{{CodeHash: []byte{1}, DeployedUnixNanos: p.unixNanos}}
 	require.NoError(t, p.archive.WriteSegment(t.Context(), segment, cluster))
 	complete := backend.CopyObjects()
 	backend.SetFaults(faultstore.Faults{Latency: requestLatency})
 
-	for name, findLoss := range map[string]func(context.Context, *ledger.Archive) (bool, error){
-		"comparison": func(ctx context.Context, archive *ledger.Archive) (bool, error) {
-			tails, err := archive.ListTails(ctx, end, cluster)
-			return len(tails) > 0, err
-		},
-		"search": func(ctx context.Context, archive *ledger.Archive) (bool, error) {
-			deployments, err := archive.ListLostDeployments(ctx, end, p.unixNanos)
-			return len(deployments) > 0, err
-		},
-	} {
-		for changeIndex, change := range [][2]map[string][]byte{{complete, complete}, {complete, nil}, {nil, complete}, {complete, oldCopy}, {oldCopy, complete}} {
-			for roundTripCount := range 16 {
-				backend.ReplaceObjects(change[0])
-				isFound := false
-				synctest.Test(t, func(t *testing.T) {
-					defer time.AfterFunc(time.Duration(roundTripCount)*requestLatency+requestLatency/2, func() { backend.ReplaceObjects(change[1]) }).Stop()
-					isFound, err = findLoss(t.Context(), openTimedLocations(true, backend))
-				})
-				// A search stops waiting after three ErrUnreadableLoss.
-				if !isFound && (err == nil || changeIndex == 0 || errors.Is(err, ledger.ErrUnreadableLoss)) {
-					t.Errorf("the %s has missed the loss with change %d after %d round trips: %v", name, changeIndex, roundTripCount, err)
-				}
+	for changeIndex, change := range [][2]map[string][]byte{{complete, complete}, {complete, nil}, {nil, complete}, {complete, oldCopy}, {oldCopy, complete}} {
+		for roundTripCount := range 16 {
+			backend.ReplaceObjects(change[0])
+			var comparison ledger.Comparison
+			synctest.Test(t, func(t *testing.T) {
+				defer time.AfterFunc(time.Duration(roundTripCount)*requestLatency+requestLatency/2, func() { backend.ReplaceObjects(change[1]) }).Stop()
+				comparison, err = openTimedLocations(true, backend).CompareEnd(t.Context(), end, cluster)
+			})
+			if len(comparison.Tails) == 0 && (err == nil || changeIndex == 0) {
+				t.Errorf("the comparison has missed the loss with change %d after %d round trips: %v", changeIndex, roundTripCount, err)
 			}
 		}
 	}

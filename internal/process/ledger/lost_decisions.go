@@ -80,6 +80,10 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 			}
 		}
 	}
+	// A sole endpoint can change between two requests, and its empty listing is no error.
+	if _, err := a.readEpochLineage(ctx, partition, epochID); err != nil {
+		return nil, err
+	}
 	return slices.DeleteFunc(mergeStagings(decisions), func(decision LostDecision) bool { return decision.Time.UnixNano() < sinceUnixNanos }), nil
 }
 

@@ -10,12 +10,11 @@ import (
 )
 
 // obsoleteRecordPattern matches the records that earlier releases kept beside the ledger. Nothing reads them.
-var obsoleteRecordPattern = regexp.MustCompile(`^ledger/(scopes|resolutions|pauses)/`)
+var obsoleteRecordPattern = regexp.MustCompile(`^ledger/(scopes|resolutions|pauses|versions)/`)
 
 // IsUnreadableObsoleteRecord reports whether name is such a record that no current or retired key decrypts.
-// It includes those of requiring_versions.go, which only repeat segments, and which the third release wrote too.
 func (a *Archive) IsUnreadableObsoleteRecord(ctx context.Context, name string) bool {
-	if !obsoleteRecordPattern.MatchString(name) && !strings.HasPrefix(name, requiringVersionPrefix) || strings.HasSuffix(name, "/") {
+	if !obsoleteRecordPattern.MatchString(name) || strings.HasSuffix(name, "/") {
 		return false
 	}
 	_, err := a.store.Read(ctx, name)

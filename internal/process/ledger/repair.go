@@ -139,10 +139,10 @@ func getLineageVersion(encoded []byte) uint64 {
 	return record.LastIndex
 }
 
-// copyPartition also takes a directory of obsolete records, or of those of requiring_versions.go.
+// copyPartition also takes a directory of obsolete records.
 func (r *repair) copyPartition(ctx context.Context, prefix string) (map[string]epochProgress, error) {
 	entries, err := r.CopyDirectory(ctx, quorumstore.Directory{
-		Prefix: prefix, IsOwned: IsArchiveName, HasUnreadContent: obsoleteRecordPattern.MatchString(prefix), IsOptional: prefix == requiringVersionPrefix,
+		Prefix: prefix, IsOwned: IsArchiveName, HasUnreadContent: obsoleteRecordPattern.MatchString(prefix),
 	})
 	progress := map[string]epochProgress{}
 	for index := 0; index < len(entries) && err == nil; index++ {

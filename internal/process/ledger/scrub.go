@@ -93,7 +93,7 @@ func (s *scrubStep) visitDirectory(ctx context.Context, prefix string) error {
 	if err != nil || !hasObject {
 		return err
 	}
-	directory := quorumstore.Directory{Prefix: prefix, IsOptional: prefix == requiringVersionPrefix}
+	directory := quorumstore.Directory{Prefix: prefix}
 	epochPrefix := path.Dir(path.Dir(prefix)) + "/"
 	if number, hasSegments := parseDirectoryName(epochPrefix, prefix); hasSegments {
 		directory = s.describeLooseSegments(ctx, epochPrefix, number)

@@ -34,9 +34,9 @@ func TestLastSegmentMayBeginInAnEarlierDirectory(t *testing.T) {
 	oldDisk.beginEpoch(2)
 	end, err := ledger.ReadEnd(0, oldDisk.Machine)
 	require.NoError(t, err)
-	tails, err := p.archive.ListTails(t.Context(), end, cluster)
+	comparison, err := p.archive.CompareEnd(t.Context(), end, cluster)
 	require.NoError(t, err)
-	require.Equal(t, []ledger.Tail{{EpochID: 1, Index: expectedIndex}}, tails)
+	require.Equal(t, []ledger.Tail{{EpochID: 1, Index: expectedIndex}}, comparison.Tails)
 }
 
 func readLastIndex(t *testing.T, archive *ledger.Archive, after ledger.Position) (lastIndex uint64, _ error) {

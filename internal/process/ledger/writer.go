@@ -80,9 +80,6 @@ func (a *Archive) WriteSegment(ctx context.Context, segment *auditlog.Segment, c
 		}
 		name := location.formatName(location.epochPrefix)
 		return pinned.writeChecked(ctx, cluster, end, name, func() error {
-			if err := pinned.writeRequiringVersions(ctx, segment.RequiringVersions); err != nil {
-				return err
-			}
 			if err := pinned.store.Write(ctx, name, blocks...); err != nil {
 				return err
 			}

@@ -50,8 +50,6 @@ type Directory struct {
 	GetVersion func(firstBlock []byte) uint64
 	// HasUnreadContent is set if only the objects' names count. A rekey leaves such objects under their keys.
 	HasUnreadContent bool
-	// IsOptional is set if an object without a decryptable copy is no error. It is then not copied.
-	IsOptional bool
 	// ListReplaced, if set, returns the names that need no copy. It is called after the listing, and only if one may.
 	ListReplaced func() (map[string]bool, error)
 }
@@ -221,8 +219,6 @@ func (m *Mirror) copyObject(ctx context.Context, name string, holders locationMa
 	switch {
 	case directory.HasUnreadContent && blobstore.IsUndecryptable(source.err):
 		source.content, err = m.session.table.locations[0].Store.Encode(name, nil)
-	case directory.IsOptional && blobstore.IsUndecryptable(source.err):
-		return nil
 	case source.err != nil:
 		if targets != 0 || blobstore.IsUndecryptable(source.err) {
 			m.recordSkip(fmt.Errorf("no location has a readable copy; supply its key or an intact copy, or else move it out of the archive: %w", source.err))

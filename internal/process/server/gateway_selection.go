@@ -13,6 +13,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
 )
 
 // randomIDOffset is the index of the first byte of a UUIDv7 that follows its time, version and variant.
@@ -88,7 +89,11 @@ func (s *Server) operateGateways(
 // getAllLostPayments pages through one gateway after another. Its cursor is that of a gateway, a dot, and that gateway.
 func (s *Server) getAllLostPayments(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	cursor, firstGateway, _ := strings.Cut(r.URL.Query().Get("cursor"), ".")
-	gateways := slices.DeleteFunc(s.listGateways(), func(gateway string) bool { return gateway < firstGateway })
+	gateways := s.listGateways()
+	if len(gateways) == 0 {
+		gateways = []string{config.PlaceholderGateway}
+	}
+	gateways = slices.DeleteFunc(gateways, func(gateway string) bool { return gateway < firstGateway })
 	for index, gateway := range gateways {
 		page, failure := s.fetchLostPayments(r, gateway, cursor)
 		switch cursor = ""; {

@@ -33,6 +33,7 @@ func convertPaymentHold(hold *wire.PaymentHold) *client.PaymentHold {
 		Since: convertTime(hold.SinceUnixNanos), NeedsStatement: hold.NeedsStatement,
 		StatementSince: convertTime(hold.StatementSinceUnixNanos), StatementUntil: convertTime(hold.StatementUntilUnixNanos),
 		Causes: hold.Causes, Stage: client.HoldStage(strings.ToLower(strings.TrimPrefix(hold.Stage.String(), "MANUAL_HOLD_STAGE_"))),
+		RefusesCommands: hold.RefusesCommands,
 	}
 }
 
@@ -40,7 +41,7 @@ func convertLostPayment(payment *wire.LostPayment) client.LostPayment {
 	return client.LostPayment{
 		Key: payment.Key, Body: payment.Body, HasOtherBody: payment.HasOtherBody,
 		State:  strings.ToLower(strings.TrimPrefix(payment.State.String(), "LOST_PAYMENT_STATE_")),
-		Detail: payment.Detail, Acknowledged: payment.IsAcknowledged,
+		Detail: payment.Detail, Acknowledged: payment.IsAcknowledged, IsDecision: payment.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_DECISION,
 	}
 }
 

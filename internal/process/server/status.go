@@ -211,7 +211,8 @@ func convertOutbox(outbox *wire.OutboxState) client.Outbox {
 		Paused:               outbox.Paused,
 		ReconcileSince:       convertTime(outbox.ReconcileSinceUnixNanos),
 		Hold:                 convertPaymentHold(outbox.Hold),
-		LostPaymentCount:     outbox.Matching.GetUnacknowledgedCount(),
+		LostPaymentCount:     outbox.Matching.GetUnacknowledgedCount() - outbox.Matching.GetUnacknowledgedDecisionCount(),
+		LostDecisionCount:    outbox.Matching.GetUnacknowledgedDecisionCount(),
 		OpenLostPaymentCount: outbox.Matching.GetOpenCount(),
 	}
 }

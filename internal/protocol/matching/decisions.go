@@ -75,7 +75,7 @@ func (p *pass) summarizeLostSettings() (hasOtherScope bool, requestTimeoutNanos 
 // isRecorderOf gives a decision without a configured gateway to the first one. A deployment that can bar
 // a handler belongs to all, and so does unreadable history, which may have one.
 func (p *pass) isRecorderOf(decision *ledger.LostDecision) bool {
-	if mayBarVersion(decision) || decision.Action == actionUnreadable {
+	if closesGate(decision) {
 		return true
 	}
 	gateways := p.ClusterConfig.ListMatchedGateways()

@@ -1,6 +1,6 @@
 package matching
 
-// After the loss of a deployment, an earlier version takes commands until the operator deploys again. It can pay for a lost
+// After the loss of a deployment, an earlier version takes commands unless the command gate waits for that deployment. It can pay for a lost
 // payment's subject under another effect, entity or key, of which the lost version's handler knows nothing.
 
 import (
@@ -14,7 +14,7 @@ import (
 )
 
 // listEffectsOfOtherVersions returns the effects whose held intents may repeat a lost payment of delivery. If the hold has lost a
-// deployment of its module, those are all the effects of each version that the lost one bars, or that lacks the payment's effect.
+// deployment of its module, those are all the effects of each version that lacks a required name of the lost one, or the payment's effect.
 func (p *pass) listEffectsOfOtherVersions(delivery *wire.LostPaymentDelivery) (effects []string) {
 	name := delivery.Module + "/" + delivery.Effect
 	if effects, isCached := p.otherEffectsByName[name]; isCached {
@@ -30,7 +30,7 @@ func (p *pass) listEffectsOfOtherVersions(delivery *wire.LostPaymentDelivery) (e
 			for _, effect := range version.Manifest.GetEffects() {
 				names = append(names, effect.Name)
 			}
-			if schema.FindMissingName(required, version.Manifest) != "" || !slices.Contains(names, delivery.Effect) {
+			if !schema.DeclaresNames(version.Manifest, required) || !slices.Contains(names, delivery.Effect) {
 				effects = append(effects, names...)
 			}
 		}

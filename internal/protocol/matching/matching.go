@@ -5,10 +5,11 @@
 // every earlier call has expired (listing_reader.go). If the history has them all, and no loss is known, it releases the holds.
 // Otherwise the hold is manual (manual_hold.go):
 //
-//  1. Record the lost payments and the lost decisions of operators on RecordPartition, and mark their keys.
-//  2. Wait for an operator's release.
-//  3. Wait until no lost decision is open (open_decisions.go).
-//  4. Give each lost payment to its module, and release the holds once none is open.
+//  1. Record the lost decisions of operators on RecordPartition.
+//  2. Wait until no lost deployment is open, and admit commands again (command_gate.go).
+//  3. Record the lost payments, and mark their keys.
+//  4. Wait for an operator's release, and until no lost decision is open (open_decisions.go).
+//  5. Give each lost payment to its module, and release the holds once none is open.
 //
 // Every step is idempotent and checks its epoch, so any number of nodes may run
 // passes at once. The package is deterministic, and all its work runs on one loop.

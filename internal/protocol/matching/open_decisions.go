@@ -164,12 +164,16 @@ func (p *pass) updateDecisions(decisions []*decisionRecord, areNew bool, done fu
 	})...)
 }
 
-// requireSettledDecisions closes the open decisions whose remedy is in force, and ends the pass if any remains.
 func (p *pass) requireSettledDecisions(done func(error)) {
-	runSteps(done, func(done func(error)) { p.readRecords(isDecision, done) }, p.settleDecisions)
+	p.settleDecisions(func(*ledger.LostDecision) bool { return true }, done)
 }
 
-func (p *pass) settleDecisions(done func(error)) {
+// settleDecisions closes each open decision that isSelected accepts if its remedy is in force, and ends the pass if any remains.
+func (p *pass) settleDecisions(isSelected func(*ledger.LostDecision) bool, done func(error)) {
+	runSteps(done, func(done func(error)) { p.readRecords(isDecision, done) }, func(done func(error)) { p.settleRecords(isSelected, done) })
+}
+
+func (p *pass) settleRecords(isSelected func(*ledger.LostDecision) bool, done func(error)) {
 	var decisions []*decisionRecord
 	p.decisionRecords = p.listRecords(isDecision)
 	for _, record := range p.listRecords(isOpen) {
@@ -178,7 +182,9 @@ func (p *pass) settleDecisions(done func(error)) {
 			done(fmt.Errorf("decode the record of a lost decision: %w", err))
 			return
 		}
-		decisions = append(decisions, decision)
+		if isSelected(&decision.LostDecision) {
+			decisions = append(decisions, decision)
+		}
 	}
 	runSteps(done, func(done func(error)) { p.updateDecisions(decisions, false, done) }, func(done func(error)) {
 		if open := slices.DeleteFunc(decisions, func(decision *decisionRecord) bool { return !isOpen(decision.record) }); len(open) > 0 {

@@ -93,6 +93,8 @@ func (m *Matcher) ReleaseManualHold(gateway string, done func(error)) {
 		switch {
 		case len(p.causes) == 0:
 			done(RefusalError("the hold is not manual; it ends with the gateway's listing, a statement, or original_archive"))
+		case p.getStage() == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING && slices.ContainsFunc(p.holds, (*wire.PaymentHold).GetRefusesCommands):
+			done(RefusalError("the history has not been compared yet, which waits while a lost deployment is open; see 'quorate effects lost'"))
 		case p.getStage() == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING:
 			done(RefusalError("the gateway's listing or statement has not been compared with the history yet"))
 		default:

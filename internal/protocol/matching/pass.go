@@ -73,7 +73,7 @@ func (p *pass) selectSteps() []step {
 	case p.ClusterConfig.HasPlaceholderGateway() && len(p.causes) == 0:
 		return []step{p.confirmEpochs, p.releaseHolds}
 	case p.ClusterConfig.HasPlaceholderGateway() && stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING:
-		return []step{p.readLostDecisions, p.beginManualHolds, p.recordDecisions, p.confirmEpochs, p.finishComparison}
+		return []step{p.readLostDecisions, p.beginManualHolds, p.recordDecisions, p.openCommandGate, p.confirmEpochs, p.finishComparison}
 	case len(p.causes) == 0 && p.supplied == nil && (!p.hasOwnLoss() || slices.Equal(p.attestedEpochs, p.epochs)):
 		return []step{p.requireOwnStatement, p.requireExpiredCalls, p.confirmEpochs, p.releaseHolds}
 	case len(p.causes) == 0:
@@ -83,7 +83,7 @@ func (p *pass) selectSteps() []step {
 		}
 	case stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING:
 		return []step{
-			p.readLostDecisions, p.beginManualHolds, p.recordDecisions, p.requireOwnStatement, p.selectComparison,
+			p.readLostDecisions, p.beginManualHolds, p.recordDecisions, p.openCommandGate, p.requireOwnStatement, p.selectComparison,
 			p.compareListing, p.readCandidateRecords, p.reopenRecords, p.recordPayments, p.markIntents,
 			p.requireLastPart, p.requireCompleteListing, p.markRecords, p.confirmEpochs, p.finishComparison,
 		}

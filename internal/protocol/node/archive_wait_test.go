@@ -11,7 +11,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/process/ledger"
 )
 
 func (a archiveClient) getReadError() error {
@@ -19,10 +18,6 @@ func (a archiveClient) getReadError() error {
 		return errors.New("outage")
 	}
 	return nil
-}
-
-func (a archiveClient) ListLostDeployments(context.Context, ledger.End, int64) ([]ledger.LostDecision, error) {
-	return nil, a.getReadError()
 }
 
 func (archiveClient) FindDiscardingEpoch(context.Context, group.ID, []*corepb.Epoch, *config.Cluster) (uint64, error) {
@@ -34,7 +29,7 @@ func (archiveClient) FindLostTime(context.Context, group.ID, []*corepb.Epoch, *c
 }
 
 func TestRestartedReplicaThatWaitsForTheArchiveDeclinesLeadership(t *testing.T) {
-	// Without a segment of the epoch, the new process must repeat the comparison. With one, it searches for lost deployments.
+	// Without a segment of the epoch, the new process must repeat the comparison. With one, it waits for nothing.
 	for _, isReadOnly := range []bool{false, true} {
 		c, cluster := &archivedCluster{}, newClusterConfig()
 		cluster.IsRestored, cluster.Gateways = true, []config.Gateway{{Name: "bank", RequestTimeout: config.Duration(time.Second), MaxConcurrency: 1}}
@@ -51,7 +46,7 @@ func TestRestartedReplicaThatWaitsForTheArchiveDeclinesLeadership(t *testing.T) 
 		c.machines[1].killProcess()
 		c.machines[1].startProcess()
 		c.scheduler.RunFor(30 * time.Second)
-		require.NotEqual(t, group.NodeID(1), c.machines[3].GetLeader(0))
+		require.Equal(t, isReadOnly, c.machines[3].GetLeader(0) != 1)
 		c.machines[1].requireSuccess(c.newCommand())
 
 		c.isUnreadable, c.isFailing = false, nil

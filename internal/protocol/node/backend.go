@@ -74,7 +74,7 @@ func (n *Node) Describe() *wire.ClusterDescription {
 	if current := n.GetCatalog(); current != nil {
 		description.Catalog = current.GetWireCatalog()
 	}
-	for _, gateway := range cluster.ListMatchedGateways() {
+	for _, gateway := range cluster.Gateways {
 		description.Gateways = append(description.Gateways, gateway.Name)
 	}
 	for name, partition := range cluster.Placement.NamedGroups {

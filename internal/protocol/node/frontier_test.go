@@ -48,8 +48,8 @@ func (a archiveClient) WriteSegment(context.Context, *auditlog.Segment, *config.
 	return nil
 }
 
-func (a archiveClient) ListTails(context.Context, ledger.End, *config.Cluster) ([]ledger.Tail, error) {
-	return nil, a.getReadError()
+func (a archiveClient) CompareEnd(context.Context, ledger.End, *config.Cluster) (ledger.Comparison, error) {
+	return ledger.Comparison{}, a.getReadError()
 }
 
 func (c *archivedCluster) startWithArchive(t *testing.T, cluster *config.Cluster) {

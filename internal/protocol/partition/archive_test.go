@@ -152,6 +152,7 @@ func (c *archivedCluster) countAppliedIntents() uint64 {
 
 func (c *archivedCluster) isNextIntentPaid() bool {
 	c.RunFor(3 * time.Second)
+	c.admitCommands()
 	require.NotNil(c.t, c.call(c.newCommand("emit:a/1:next", "a/1")).Receipt)
 	c.RunFor(time.Minute)
 	return c.countAppliedIntents() > 0

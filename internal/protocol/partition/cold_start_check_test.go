@@ -57,6 +57,8 @@ func (c *archivedCluster) requireHaltBehindArchive() string {
 
 func (c *archivedCluster) requireServiceAfterLoss(epochID uint64) {
 	c.RunFor(10 * time.Second)
+	require.Contains(c.t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, gateMessage)
+	c.admitCommands()
 	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
 	c.RunFor(5 * time.Second)
 	c.requireArchivedEpoch(epochID)

@@ -25,7 +25,6 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/release"
 	"github.com/nivara-health/quorate/internal/protocol/partition/request"
 	"github.com/nivara-health/quorate/internal/protocol/partition/timefloor"
-	"github.com/nivara-health/quorate/internal/protocol/partition/versiongate"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
@@ -56,7 +55,6 @@ func connectRecovery(p *Partition) {
 		OnHalt:         p.readiness.MarkUnready,
 		OnPass:         p.epochClock.RepeatLostTimeWait,
 	}
-	p.readiness.Versions = &versiongate.Gate{Replica: p.view, ColdStart: p.coldStartCheck}
 	p.readiness.Replica, p.readiness.ColdStart, p.readiness.Clock = p.view, p.coldStartCheck, p.epochClock
 	p.archiving = archiving.NewDriver(archiving.Config{
 		Replica: p.view, ColdStart: p.coldStartCheck, Loader: c.Loader, Frontier: c.Frontier, GetLeader: c.GetLeader,

@@ -107,6 +107,7 @@ func TestArchiveKeepsUncorrectedSlowClocksFromRunningALostCommand(t *testing.T) 
 				require.Equal(t, wire.Code_CODE_TOO_OLD, c.retryUntilAnswered(command, 100*time.Millisecond, 2*time.Minute))
 			}
 			c.RunFor(5 * time.Second)
+			c.admitCommands()
 			require.NotNil(t, c.call(c.newCommandAt(-clockError)).Receipt)
 		}
 	}

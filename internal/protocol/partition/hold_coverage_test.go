@@ -63,6 +63,7 @@ func TestPaidIntentHasAnotherReasonThanTheHoldAtAGatewayWithoutALookUp(t *testin
 			c.group.rollBack(entryCount)
 			c.group.beginEpoch(2)
 			c.RunFor(3 * time.Second)
+			c.admitCommands()
 			c.resubmitClaim()
 		},
 		"paid long before the loss": func(c matchedCluster) {

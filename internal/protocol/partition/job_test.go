@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // newJobCluster has four rows, and a job that pays for one each second. It has no Matcher.
@@ -95,19 +93,21 @@ func cancelJobWithoutGateway(t *testing.T) (c matchedCluster, entryCount int) {
 func TestCancellationThatIsLostWithTheArchiveStopsTheJobWithoutAGateway(t *testing.T) {
 	c, entryCount := cancelJobWithoutGateway(t)
 	c.config.HoldCauses, c.config.ProtocolVersion = []config.HoldCause{config.HoldCauseNewArchive}, version.Supported.Newest
+	c.group.getLeader().setArchive(nil)
 	c.loseHistory(entryCount)
-
-	knownbug.ExpectFailure(t, "cancelled_job_runs_without_gateway", func() error {
-		if visitedCount := c.getJob().Run.Counts.VisitedCount; visitedCount != 1 {
-			return fmt.Errorf("VisitedCount is %d after the loss of the cancellation, expected 1", visitedCount)
-		}
-		return nil
-	})
+	require.EqualValues(t, 1, c.getJob().Run.Counts.VisitedCount)
 }
 
 func TestLostCancellationStopsTheJobWithoutAGateway(t *testing.T) {
+	// Without a cause in the config, an operator has accepted the loss.
+	for _, causes := range [][]config.HoldCause{{config.HoldCauseEarlierCut}, nil} {
+		verifyLostCancellationStopsTheJob(t, causes)
+	}
+}
+
+func verifyLostCancellationStopsTheJob(t *testing.T, causes []config.HoldCause) {
 	c, entryCount := cancelJobWithoutGateway(t)
-	c.config.HoldCauses, c.config.ProtocolVersion = []config.HoldCause{config.HoldCauseEarlierCut}, version.Supported.Newest
+	c.config.HoldCauses, c.config.ProtocolVersion = causes, version.Supported.Newest
 	c.loseHistory(entryCount)
 	require.EqualValues(t, 1, c.getJob().Run.Counts.VisitedCount)
 

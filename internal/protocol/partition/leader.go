@@ -245,7 +245,8 @@ func (l *leader) proposeEntry() bool {
 	entry.CorrectedEpochUnixNanos = l.epochClock.GetCorrectedEpochTime()
 	entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.outcomes.ListAwaitedEntities()
 	entry.RoundTripMillis = uint32(l.view.GetFarthestRoundTrip().Milliseconds())
-	entry.MayVisitRows = l.mayVisitRows()
+	entry.MayVisitRows, entry.AcceptedLossEpoch = l.mayVisitRows(), l.paymentHolds.GetUnloggedLossEpoch()
+	isGateClosed := l.paymentHolds.IsGateClosed()
 
 	byteCount := l.takeInternalItems(entry)
 
@@ -257,7 +258,7 @@ func (l *leader) proposeEntry() bool {
 		if !isFound {
 			break
 		}
-		if l.outcomes.RefuseLostSession(r) || l.readiness.Versions.RefuseCommand(r) {
+		if l.outcomes.RefuseLostSession(r) || isGateClosed && l.paymentHolds.RefuseAtGate(r) {
 			continue
 		}
 		if !r.InLog && !l.requests.ReserveOutput(r) { // Its handler has had a large run since its admission.

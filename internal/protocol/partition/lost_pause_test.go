@@ -18,7 +18,7 @@ func (c matchedCluster) losePauseChanges(commitActions func()) {
 	c.RunFor(3 * time.Second)
 	c.group.rollBack(entryCount)
 	c.group.beginEpoch(2)
-	c.RunFor(3 * time.Second)
+	c.RunFor(6 * time.Second) // Matching opens the command gate.
 	require.NotNil(c.t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
 	require.True(c.t, c.group.getLeader().IsHoldingPayments())
 }

@@ -168,8 +168,10 @@ func TestReleaseWaitsForTheRequiredNamesOfALostDeployment(t *testing.T) {
 		}
 		c.RunFor(10 * time.Second)
 		if c.loseHistory(entryCount); isRequired {
-			c.requireBlockedRelease("deploy:", `lacks "effect added"`)
+			require.ErrorContains(t, c.callMatcher(coretest.Gateway, (*matching.Matcher).ReleaseManualHold), "a lost deployment is open")
+			require.Contains(t, c.listLostPayments(coretest.Gateway)[0].Detail, `lacks "effect added"`)
 			deployWithAddedEffect() // It has another code hash.
+			c.RunFor(30 * time.Second)
 		}
 		c.requireUnaidedRelease()
 	}

@@ -54,8 +54,8 @@ func (l *leader) proposeCallerHolds() {
 	}
 }
 
-// mayVisitRows is false during a payment hold. A restore may have lost visits that have paid, and their
+// mayVisitRows is false during a payment hold, and while a cold start may yet begin one. A restore may have lost visits that have paid, and their
 // repetitions must see what the lost-payment handlers book.
 func (l *leader) mayVisitRows() bool {
-	return len(l.machine.GetJobs().Runs.ListRuns()) > 0 && len(l.paymentHolds.ListPaymentHolds()) == 0
+	return len(l.machine.GetJobs().Runs.ListRuns()) > 0 && len(l.paymentHolds.ListPaymentHolds()) == 0 && l.readiness.GetUnreadableReason() == ""
 }

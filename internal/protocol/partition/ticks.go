@@ -39,9 +39,7 @@ func (p *Partition) runBusyTick() {
 		return
 	}
 	p.epochClock.CheckEpochClock()
-	if p.readiness.AdvanceArchiveReads(); p.machine == nil {
-		return
-	}
+	p.readiness.UpdateArchiveWait()
 	p.readiness.UpdateReadiness(p.verifier)
 	p.outcomes.WakeLockWaiters()
 	p.queries.WakeSessionWaiters()
@@ -63,9 +61,7 @@ func (p *Partition) runIdleTick() {
 	}
 	p.queries.DropExpiredRows()
 	p.epochClock.CheckEpochClock()
-	if p.readiness.AdvanceArchiveReads(); p.machine == nil {
-		return
-	}
+	p.readiness.UpdateArchiveWait()
 	p.digests.PollDigests(p.digests.Tracker.ListDifferingPeers()) // A diverged peer then polls the others.
 	if p.status.CaughtUp && p.machine != nil {
 		p.verifier.AnnounceKey(p.status.Leader)

@@ -85,6 +85,7 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 		o.outputs.forgetOutputs()
 		target.GetMatcher().ReleaseManualHold(gatewayName, func(error) {})
 		o.acknowledgeUnhandledPayments()
+	case hold.RefusesCommands && o.acknowledgeLostDeployments():
 	case (hold.NeedsStatement || hasNewCredential) && !o.gateway.Bank.Settings.Down: // A bank that is down lists nothing.
 		query := url.Values{"since": {o.expiry.statementStart.Format(time.RFC3339Nano)}}
 		now := time.Unix(0, o.GetUnixNanos())
@@ -97,6 +98,19 @@ func (o *operator) operateHold(hold *wire.PaymentHold) {
 		target.GetMatcher().SupplyStatement(gatewayName, statement, func(error) {})
 		o.runFor(2 * time.Second)
 	}
+}
+
+// acknowledgeLostDeployments reports whether one was open.
+func (o *operator) acknowledgeLostDeployments() bool {
+	isOpenDecision := func(record *wire.LostPayment) bool {
+		return record.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN && record.Kind == wire.LostPaymentKind_LOST_PAYMENT_KIND_DECISION &&
+			(strings.HasPrefix(record.Key, "deploy:") || strings.HasPrefix(record.Key, "unreadable:"))
+	}
+	if !slices.ContainsFunc(o.verifier.listLostPayments(), isOpenDecision) {
+		return false
+	}
+	o.acknowledgeUnhandledPayments()
+	return true
 }
 
 // acknowledgeUnhandledPayments closes the lost decisions, and the lost payments of the effects without a handler.

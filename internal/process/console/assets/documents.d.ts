@@ -52,8 +52,9 @@ export interface Outbox {
   unconfirmed_count?: number;
   paused: boolean;
   reconcile_since?: string;
-  hold?: { since: string; causes?: string[] };
+  hold?: { since: string; causes?: string[]; refuses_commands?: boolean };
   lost_payment_count?: number;
+  lost_decision_count?: number;
   last_error?: string;
   last_error_at?: string;
 }

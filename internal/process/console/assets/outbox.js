@@ -156,6 +156,7 @@ function createDeliveryState(api, outboxes, partitions) {
   const stoppedCount = outboxes.filter((outbox) => outbox.hold || outbox.paused).length;
   const retryingCount = outboxes.filter((outbox) => isRetrying(outbox, api.getNodeTimeMs())).length;
   const lostCount = computeSum(outboxes, (outbox) => outbox.lost_payment_count ?? 0);
+  const lostDecisionCount = computeSum(outboxes, (outbox) => outbox.lost_decision_count ?? 0);
   const unknownCount = countUnanswered(partitions);
   const paymentBadges = PAYMENT_COUNTS.map(([severity, field, text]) => {
     const count = computeSum(outboxes, (outbox) => outbox[field] ?? 0);
@@ -171,6 +172,8 @@ function createDeliveryState(api, outboxes, partitions) {
       ...counts.map(([severity, state, count]) => count > 0 && createBadge(severity, count < partitions.length ? `${state} on ${count} of ${partitions.length}` : state)),
       ...paymentBadges,
       lostCount > 0 && createBadge("error", `${formatNumber(lostCount)} lost payments`),
+      lostDecisionCount > 0 && createBadge("error", `${formatNumber(lostDecisionCount)} lost decisions`),
+      outboxes.some((outbox) => outbox.hold?.refuses_commands) && createBadge("error", "commands are refused"),
       outboxes.some((outbox) => outbox.reconcile_since) && createBadge("warning", "reconciling")),
     ...[...new Set(outboxes.map(describeHold))].map((text) => text && createElement("p", { className: "note wrap" }, text)),
     failed && createElement("p", { className: "note wrap" }, `Last error at ${formatTime(failed.last_error_at ?? 0)}: ${failed.last_error}`));

@@ -24,7 +24,7 @@ function listOutboxWarnings(outbox, nowMs) {
     outbox.paused && `Delivery to ${gateway} is paused on at least one partition.`,
     describeHold(outbox),
     isRetrying(outbox, nowMs) && `Calls to ${gateway} fail, and are retried. The page Outbox has the last error.`,
-    !!outbox.lost_payment_count && `Lost payments or decisions at ${gateway} need an operator; see 'quorate effects lost'.`,
+    !!(outbox.lost_payment_count || outbox.lost_decision_count) && `Lost payments or decisions at ${gateway} need an operator; see 'quorate effects lost'.`,
     !!outbox.unconfirmed_count && `Payments at ${gateway} are unconfirmed; see 'quorate effects payments'.`,
   ];
 }

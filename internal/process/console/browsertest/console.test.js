@@ -147,13 +147,13 @@ test("a gateway's last error is shown", async (t) => {
 test("a held gateway is not shown as active, and failed sends are counted", async (t) => {
   const status = await fetchStatus();
   const report = listAnswered(status.partitions)[1] ?? assert.fail("partition 1 has not answered");
-  Object.assign(report.outboxes[0] ?? {}, { hold: { since: "2026-01-01T00:00:00Z" }, lost_payment_count: 2 });
+  Object.assign(report.outboxes[0] ?? {}, { hold: { since: "2026-01-01T00:00:00Z" }, lost_payment_count: 2, lost_decision_count: 5 });
   report.sends.failed_count = 7;
   const page = await openConsole(t);
   await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
   await page.getByRole("link", { name: "Failed or blocked sends 7" }).waitFor();
   await openPage(page, "Outbox");
-  await waitForText(page, "Gateways", "active on 2 of 3held on 1 of 32 lost payments");
+  await waitForText(page, "Gateways", "active on 2 of 3held on 1 of 32 lost payments5 lost decisions");
 });
 
 test("the overview has the warnings of status", async (t) => {

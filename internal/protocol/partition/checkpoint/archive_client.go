@@ -15,7 +15,7 @@ import (
 // ArchiveClient is the blocking interface of ledger.Archive.
 type ArchiveClient interface {
 	WriteSegment(ctx context.Context, segment *auditlog.Segment, cluster *config.Cluster) error
-	ListTails(ctx context.Context, end ledger.End, cluster *config.Cluster) ([]ledger.Tail, error)
+	CompareEnd(ctx context.Context, end ledger.End, cluster *config.Cluster) (ledger.Comparison, error)
 	RecordAcceptedLoss(ctx context.Context, partition group.ID, epochID uint64, cluster *config.Cluster) error
 	FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error
 	FetchChanges(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex, endLeafIndex uint64) ([][]byte, error)
@@ -24,7 +24,6 @@ type ArchiveClient interface {
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, scan ledger.HomeScan,
 	) (ledger.HomeScan, error)
 	ListLostDecisions(ctx context.Context, partition group.ID, epochID uint64, sinceUnixNanos int64) ([]ledger.LostDecision, error)
-	ListLostDeployments(ctx context.Context, end ledger.End, sinceUnixNanos int64) ([]ledger.LostDecision, error)
 	FindDiscardingEpoch(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 	) (uint64, error)

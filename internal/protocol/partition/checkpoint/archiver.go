@@ -187,9 +187,6 @@ func (a *Archiver) dropSegment() {
 }
 
 func (a *Archiver) adoptSegment(machine *core.Machine, segment *auditlog.Segment, readErr error) {
-	if readErr == nil {
-		segment.RequiringVersions = listRequiringVersions(machine, segment)
-	}
 	if !a.config.CheckRead(cmp.Or(machine.Err(), readErr)) {
 		return
 	}

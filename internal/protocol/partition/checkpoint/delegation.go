@@ -151,9 +151,6 @@ func (c *ArchiverConfig) readRequestedSegment(machine *core.Machine, request *co
 		return nil
 	}
 	segment, err := ledger.ReadSegmentAfter(&corepb.ArchiveMark{LastIndex: mark.AfterIndex, TreeSize: request.FirstLeafIndex}, mark.LastIndex)
-	if err == nil {
-		segment.RequiringVersions = listRequiringVersions(machine, segment)
-	}
 	if !c.CheckRead(machine.Err()) || err != nil {
 		return nil
 	}

@@ -2,8 +2,8 @@
 package coldstart
 
 // Until an epoch has archived a segment, every replica compares its log with the archive. If the archive holds entries
-// that the log lacks, the disks are old, and the replica halts until an operator accepts the loss. Nothing is logged:
-// the archive holds both the evidence and the acceptance, so the check works under every protocol version.
+// that the log lacks, the disks are old, and the replica halts until an operator accepts the loss. The archive
+// holds both the evidence and the acceptance. The leader then logs the acceptance for the command gate of package paymenthold.
 //
 // Requests and channel batches wait until the check has passed, however long the archive is unreadable. A halted epoch
 // so stays unknown to clients and peers, and a restore loses nothing.
@@ -48,7 +48,9 @@ type Check struct {
 	comparison *archiveComparison
 	// isLossAccepted is true from an operator's request until the halt ends, also in a later epoch.
 	isLossAccepted bool
-	isHalted       atomic.Bool
+	// acceptedEpochID is the greatest ledger.Comparison.AcceptedEpochID of all reads.
+	acceptedEpochID uint64
+	isHalted        atomic.Bool
 }
 
 // archiveComparison is the state of the check in one epoch.
@@ -59,8 +61,8 @@ type archiveComparison struct {
 	hasPassed            bool
 	// runningRead is nil unless a read of the archive runs whose result counts.
 	runningRead *archiveRead
-	// hasFailed is true if the last read has ended with an error.
-	hasFailed bool
+	// hasFailed is true if the last read has ended with an error, and hasGap if that was ledger.ErrNotContinued.
+	hasFailed, hasGap bool
 	// hasLoggedGap is true once the log has the arguments of 'quorate archive accept-gap'.
 	hasLoggedGap bool
 	// lostTail is the last archived entry that the log is known to lack, or nil.
@@ -92,11 +94,11 @@ func (k *Check) findPendingComparison() *archiveComparison {
 // MayArchiveEpoch reports whether this replica may write a segment of the current epoch.
 func (k *Check) MayArchiveEpoch() bool { return k.findPendingComparison() == nil }
 
-// IsAboutToPass reports whether the final read runs, and the previous one has neither failed nor found a loss.
-// The ended epoch archives nothing more by then, so other reads of its segments need not wait for that one.
-func (k *Check) IsAboutToPass() bool {
-	c := k.findPendingComparison()
-	return c != nil && c.runningRead != nil && c.runningRead.isFinal && !c.hasFailed && c.lostTail == nil
+// GetAcceptedLossEpoch returns the last epoch that the log or a comparison shows to have begun with an accepted loss, or 0.
+// From version.CommandGate it is complete once MayArchiveEpoch is true: a replica skips the comparison only
+// for the mark of a segment, and the leader that has proposed the mark has logged its own result by then.
+func (k *Check) GetAcceptedLossEpoch() uint64 {
+	return max(k.acceptedEpochID, k.GetMachine().GetLostHistory().GetAcceptedLossEpoch())
 }
 
 // GetComparisonDuration returns how long the final comparison has hung or failed, or 0.
@@ -189,15 +191,15 @@ func (k *Check) compareWithArchive(c *archiveComparison, recordsLoss bool) {
 	}
 	k.Archive.RunTask(comparisonTimeout, func(ctx context.Context) {
 		var (
-			tails []ledger.Tail
-			err   error
+			result ledger.Comparison
+			err    error
 		)
 		if recordsLoss {
 			stepAcceptDataLoss.Record()
 			err = k.Archive.Client.RecordAcceptedLoss(ctx, k.ID, c.epoch.Id, k.Cluster)
 		}
 		if err == nil {
-			tails, err = k.Archive.Client.ListTails(ctx, end, k.Cluster)
+			result, err = k.Archive.Client.CompareEnd(ctx, end, k.Cluster)
 		}
 		k.Loop.Post(func() {
 			if c.runningRead != read {
@@ -206,11 +208,14 @@ func (k *Check) compareWithArchive(c *archiveComparison, recordsLoss bool) {
 			if c.runningRead = nil; k.GetMachine() == nil || k.findPendingComparison() != c {
 				return
 			}
-			k.finishComparison(c, tails, err)
+			// An operator may have accepted the gap between two requests of this read, so only the next one is sure to show that.
+			followsGap := c.hasGap
+			k.finishComparison(c, result.Tails, err)
 			if err != nil || c.lostTail != nil || k.GetMachine() == nil {
 				return
 			}
-			if c.hasPassed, c.retryTime = read.isFinal, finalTime; read.isFinal {
+			k.acceptedEpochID = max(k.acceptedEpochID, result.AcceptedEpochID)
+			if c.hasPassed, c.retryTime = read.isFinal && !followsGap, finalTime; c.hasPassed {
 				k.OnPass()
 			}
 		})
@@ -223,7 +228,7 @@ func (k *Check) finishComparison(c *archiveComparison, tails []ledger.Tail, err 
 		k.Logger.Warn("cannot compare the log with the archive; the partition waits for that",
 			"partition", k.ID, "error", err)
 	}
-	c.hasFailed, c.retryTime = err != nil, k.Loop.GetElapsed()+comparisonRetryDelay
+	c.hasFailed, c.hasGap, c.retryTime = err != nil, errors.Is(err, ledger.ErrNotContinued), k.Loop.GetElapsed()+comparisonRetryDelay
 	k.OnResult()
 	if err != nil {
 		return

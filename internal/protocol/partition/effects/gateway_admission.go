@@ -15,9 +15,9 @@ func (d *Driver) hasGateway(name string) bool {
 	return slices.ContainsFunc(d.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
 }
 
-// KnowsGateway reports whether the config, an outbox or a staged version has name.
+// KnowsGateway reports whether the config, an outbox or a staged version has name, or name is the placeholder of a cluster without a gateway.
 func (d *Driver) KnowsGateway(name string) bool {
-	return d.hasGateway(name) || d.findOutbox(name) != nil ||
+	return d.hasGateway(name) || d.findOutbox(name) != nil || name == config.PlaceholderGateway && d.Cluster.HasPlaceholderGateway() ||
 		slices.ContainsFunc(d.GetMachine().GetModules().ListStagedVersions(), func(staged *wire.ModuleVersion) bool {
 			return slices.ContainsFunc(staged.Manifest.Effects, func(effect *wire.Effect) bool { return effect.Gateway == name })
 		})

@@ -29,18 +29,29 @@ func (h *Holds) listHoldCauses(loss losthistory.PossibleLoss) []string {
 			causes = append(causes, string(cause))
 		}
 	}
-	isFirstHold := !losses.HasRelease(func(epoch uint64, clusterID string) bool { return epoch != 0 && clusterID == cluster.ID })
+	isFirstHold := h.isFirstHold()
 	for _, cause := range cluster.HoldCauses {
 		addCause(cause, isFirstHold)
 	}
 	isRestoreOfEarlierRelease := len(cluster.HoldCauses) == 0 && cluster.HasLostScopes(loss.SinceUnixNanos)
 	addCause(config.HoldCauseEarlierProtocol, losses.HasEarlierProtocolLoss() || isFirstHold && isRestoreOfEarlierRelease)
-	discardingEpoch := h.archivedLoss.discardingEpoch
-	addCause(config.HoldCauseAcceptedLoss, discardingEpoch != 0 && !slices.Contains(causes, string(config.HoldCauseNewArchive)) &&
-		!losses.HasRelease(func(epoch uint64, _ string) bool { return epoch >= discardingEpoch }))
+	addCause(config.HoldCauseAcceptedLoss, !slices.Contains(causes, string(config.HoldCauseNewArchive)) &&
+		losses.IsLossUnreleased(max(h.archivedLoss.discardingEpoch, h.ColdStart.GetAcceptedLossEpoch())))
 	addCause(config.HoldCauseUnreadableHistory, h.Clock.IsLostTimeUnreadable() &&
 		!losses.HasRelease(func(epoch uint64, _ string) bool { return epoch == h.GetMachine().GetLineage().GetEpoch() }))
 	return causes
+}
+
+// isFirstHold is true until the partition has had a release in this cluster.
+func (h *Holds) isFirstHold() bool {
+	return !h.GetMachine().GetLostHistory().HasRelease(func(epoch uint64, clusterID string) bool { return epoch != 0 && clusterID == h.Cluster.ID })
+}
+
+// hasPlaceholderCause reports whether a cluster without a gateway has a hold. It has no payment that a cold start could repeat.
+func (h *Holds) hasPlaceholderCause() bool {
+	machine := h.GetMachine()
+	return h.Cluster.DoesRestoreHoldPlaceholder() && h.isFirstHold() || machine.GetLostHistory().IsLossUnreleased(h.ColdStart.GetAcceptedLossEpoch()) ||
+		machine.GetOutboxes().FindOutbox(config.PlaceholderGateway).GetMatching().GetManualHold() != nil
 }
 
 // checkArchivedLoss reports whether archivedLoss describes the current epoch. If not, it begins to read the archive.

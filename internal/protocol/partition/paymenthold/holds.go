@@ -1,4 +1,5 @@
 // Package paymenthold derives the payment holds of a partition, and refuses the operations that a hold rules out.
+// After discarded history, those include all new commands for a time (command_gate.go).
 package paymenthold
 
 import (
@@ -8,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
@@ -64,7 +66,10 @@ func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
 // listHoldableGateways adds to the configured gateways each other one that has a logged manual hold,
 // with only its name. Another node's config has it, and its lost payments may still be unknown.
 func (h *Holds) listHoldableGateways() []config.Gateway {
-	gateways := h.Cluster.ListMatchedGateways()
+	gateways := h.Cluster.Gateways
+	if h.Cluster.HasPlaceholderGateway() && h.hasPlaceholderCause() {
+		gateways = h.Cluster.ListMatchedGateways()
+	}
 	for _, outbox := range h.GetMachine().GetOutboxes().ListOutboxes() {
 		if outbox.Matching.GetManualHold() != nil && !h.isConfigured(outbox.Gateway) && outbox.Gateway != config.PlaceholderGateway {
 			gateways = append(slices.Clip(gateways), config.Gateway{Name: outbox.Gateway})
@@ -117,6 +122,7 @@ func (h *Holds) CompleteHolds(outboxes []*wire.OutboxState, getStableOutbox func
 			hold.Causes = h.listHoldCauses(loss)
 		}
 		hold.IsReleasable, hold.CanSaveListing = true, true // A node of the fifth release requires IsReleasable.
+		hold.RefusesCommands, hold.CanAdmitCommands = h.IsGateClosed(), h.HasRule(version.CommandGate)
 		if slices.Contains(hold.Causes, string(config.HoldCauseUnreadableHistory)) && hold.Gateway != config.PlaceholderGateway {
 			hold.NeedsStatement = hold.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING
 		}

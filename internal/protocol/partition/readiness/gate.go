@@ -10,7 +10,6 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
-	"github.com/nivara-health/quorate/internal/protocol/partition/versiongate"
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
@@ -19,7 +18,6 @@ type Gate struct {
 	*view.Replica
 	ColdStart *coldstart.Check
 	Clock     *epochclock.Clock
-	Versions  *versiongate.Gate
 
 	isReady, isComparing, awaitsArchive atomic.Bool
 	fenceUnixNanos                      atomic.Int64
@@ -38,10 +36,9 @@ func (g *Gate) IsComparing() bool { return g.isComparing.Load() }
 // AwaitsArchive reports whether this replica, as a leader, would refuse commands until it reads the archive. It is safe for concurrent use.
 func (g *Gate) AwaitsArchive() bool { return g.awaitsArchive.Load() }
 
-// AdvanceArchiveReads runs at each tick. It can drop the machine.
-func (g *Gate) AdvanceArchiveReads() {
-	lacksComparison := g.ColdStart.IsComparisonStalled() && g.ColdStart.GetColdStartReason() != ""
-	g.awaitsArchive.Store(g.Versions.AdvanceSearch() || lacksComparison)
+// UpdateArchiveWait runs at each tick.
+func (g *Gate) UpdateArchiveWait() {
+	g.awaitsArchive.Store(g.ColdStart.IsComparisonStalled() && g.ColdStart.GetColdStartReason() != "")
 }
 
 // MarkUnready makes IsReady false until the next successful UpdateReadiness.
@@ -79,7 +76,7 @@ func (g *Gate) getUnreadyReason() string {
 	case unixNanos <= g.GetMachine().GetDedup().GetFenceUnixNanos() || g.GetMachine().HasProvisionalFence():
 		return "the partition has had a cold start and waits for its fence to pass"
 	}
-	return g.Versions.GetUncheckedReason()
+	return ""
 }
 
 // maxListedPeers bounds the partitions that a message names.
