@@ -47,7 +47,7 @@ func TestScheduledBackupsContinueAcrossARestore(t *testing.T) {
 		return manifest.Groups[1+kept.receipt.Partition].Snapshot.Index >= kept.receipt.LogIndex
 	})
 	manualName := strings.TrimSpace(runCommand(t, 0, "backup", "create", "--on-nodes", "--full", "--cluster", l.old.GetClusterFilePath()).stdout)
-	require.Regexp(t, manualName+` .* complete +-\n`, l.runBackupCommand(0, append([]string{"list"}, locationFlags...)...).stdout)
+	require.Regexp(t, manualName+` .* complete +- +current\n`, l.runBackupCommand(0, append([]string{"list"}, locationFlags...)...).stdout)
 	l.waitUntilArchived()
 	localcluster.KillNodes(l.old.Nodes...)
 

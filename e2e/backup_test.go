@@ -53,7 +53,7 @@ func (b *backupTest) submitClaim(claimID string) acknowledgedCommand {
 func (b *backupTest) runBackupCommand(expectedExitCode int, arguments ...string) commandResult {
 	b.Helper()
 	arguments = addDefaultFlags(arguments, "--url", b.location.URL, "--key-file", b.location.KeyFile)
-	if arguments[0] == "prune" || arguments[0] == "delete" {
+	if slices.Contains([]string{"prune", "list", "verify"}, arguments[0]) && !slices.Contains(arguments, "--no-archive") {
 		arguments = addDefaultFlags(arguments, "--archive", b.location.URL, "--archive-keys", b.location.KeyFile)
 	}
 	return runCommand(b.T, expectedExitCode, append([]string{"backup"}, arguments...)...)
@@ -178,7 +178,7 @@ func (b *backupTest) testBackupAndRestore() {
 	require.NoError(b, errors.Join(os.RemoveAll(restored.Nodes[0].DataDirectory), survivor.CopyData(restored.Nodes[0].DataDirectory)))
 	require.Contains(b, runCommand(b.T, 1, restored.Nodes[0].Command[1:]...).stderr, "belongs to node n1 of cluster")
 
-	require.Contains(b, b.runBackupCommand(1, "delete", name).stderr, "a restored cluster continues")
+	require.Contains(b, b.runBackupCommand(2, "delete", name).stderr, "--cluster-is-gone")
 	b.runBackupCommand(0, "delete", name, "--cluster-is-gone")
 	require.NotContains(b, b.runBackupCommand(0, "list").stdout, name)
 }

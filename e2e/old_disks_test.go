@@ -83,9 +83,7 @@ func TestRestoreRefusesABackupOfDisksOlderThanTheArchive(t *testing.T) {
 	require.Contains(t, runCommand(t, 0, append(dryRun, "--no-roll-forward")...).stdout, "earlier_cut")
 	listing := runCommand(t, 0, append([]string{"backup", "list"}, n.getBackupFlags()...)...).stdout
 	newestName := strings.Fields(strings.Split(listing, "\n")[2])[0]
-	deletion := append([]string{"backup", "delete", newestName, "--cluster", n.clusterFilePath}, n.getBackupFlags()...)
-	require.Contains(t, runCommand(t, 1, deletion...).stderr, "has archived nothing")
-	runCommand(t, 0, append(deletion, "--cluster-is-gone")...)
+	runCommand(t, 0, append([]string{"backup", "delete", newestName, "--cluster-is-gone"}, n.getBackupFlags()...)...)
 	n.restoreToOwnNodes()
 	n.run(0, "effects", "release", "--original-archive")
 	n.runTransfer("2027-01-02")

@@ -42,12 +42,12 @@ func TestRekeyMovesNoBackupToAKeyThatItsKeyFileLacks(t *testing.T) {
 	rekey := []string{"archive", "rekey", "--cluster", l.old.GetClusterFilePath()}
 	require.Contains(t, runCommand(t, 1, rekey...).stderr, backupKeyFile)
 	require.Contains(t, runCommand(t, 2, "archive", "rekey", "--archive", l.location.URL, "--archive-keys", l.location.KeyFile).stderr, "--backup-keys")
-	l.runBackupCommand(0, "verify", "--key-file", backupKeyFile, "--work-dir", t.TempDir())
+	l.runBackupCommand(0, "verify", "--no-archive", "--key-file", backupKeyFile, "--work-dir", t.TempDir())
 
 	copyKeyFile(t, l.location.KeyFile, backupKeyFile)
 	runCommand(t, 0, rekey...)
 	keepFirstKey(t, backupKeyFile)
-	l.runBackupCommand(0, "verify", "--key-file", backupKeyFile, "--work-dir", t.TempDir())
+	l.runBackupCommand(0, "verify", "--no-archive", "--key-file", backupKeyFile, "--work-dir", t.TempDir())
 }
 
 func TestNoBackupIsWrittenUnderARetiredKey(t *testing.T) {
@@ -83,7 +83,7 @@ func TestNoBackupIsWrittenUnderARetiredKey(t *testing.T) {
 
 			copyKeyFile(t, backups.KeyFile, staleKeyFile)
 			runCommand(t, 0, append(create, "--on-nodes")...)
-			l.runBackupCommand(0, "verify", "--url", backups.URL, "--key-file", backups.KeyFile, "--work-dir", t.TempDir())
+			l.runBackupCommand(0, "verify", "--no-archive", "--url", backups.URL, "--key-file", backups.KeyFile, "--work-dir", t.TempDir())
 		})
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -26,7 +25,6 @@ import (
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/process/ledger/ledgerpb"
 	"github.com/nivara-health/quorate/internal/process/successor"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 )
 
@@ -357,7 +355,8 @@ func TestPruneAfterAnAcceptedLossKeepsARestorableBackup(t *testing.T) {
 	pruned := l.runBackupCommand(0, "prune", "--keep", "1ns")
 	require.Empty(t, pruned.stdout)
 	require.Contains(t, pruned.stderr, backup.ErrNotInHistory.Error())
-	require.Contains(t, l.runBackupCommand(1, "delete", keptName).stderr, backup.ErrNotInHistory.Error())
+	require.Contains(t, l.runBackupCommand(2, "delete", keptName).stderr, "quorate backup prune")
+	require.Contains(t, l.runBackupCommand(1, "list").stderr, "discarded the history of the newest backup")
 	runCommand(t, 2, "backup", "prune", "--keep", "1ns", "--url", l.location.URL, "--key-file", l.location.KeyFile)
 	l.runRestore(0, directory, "--dry-run", "--name", keptName)
 
@@ -401,67 +400,11 @@ func TestNodesWriteABackupRightAfterAnAcceptedLoss(t *testing.T) {
 
 	discardedName := strings.TrimPrefix(discardedNames[0], export.ManifestPrefix)
 	l.runRestore(1, filepath.Join(t.TempDir(), "restored"), "--dry-run", "--name", discardedName)
-	listing := l.runBackupCommand(0, "list").stdout
-	knownbug.ExpectFailure(t, "list_accepts_discarded_backup", func() error {
-		if regexp.MustCompile(discardedName + ` .* complete`).MatchString(listing) {
-			return fmt.Errorf("backup %s is listed as complete, and does not restore", discardedName)
-		}
-		return nil
-	})
-}
-
-func TestDeleteRequiresThatAnEarlierBackupRollsForward(t *testing.T) {
-	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
-	l.registerAndArchive(l.old.Client, 0)
-	l.createBackup(l.old.GetClusterFilePath())
-	receipt := l.registerAndArchive(l.old.Client, 0)
-	secondName, thirdName := l.createBackup(l.old.GetClusterFilePath()), l.createBackup(l.old.GetClusterFilePath())
-	l.registerAndArchive(l.old.Client, 0)
-	l.old.Nodes[0].Kill()
-	l.runBackupCommand(0, "delete", thirdName)
-
-	names, err := l.store.List(t.Context(), fmt.Sprintf("ledger/00000/%016x/", receipt.Epoch))
-	require.NoError(t, err)
-	for _, name := range names[:len(names)-1] {
-		require.NoError(t, l.store.Delete(t.Context(), name))
-	}
-	require.Contains(t, l.runBackupCommand(1, "delete", secondName).stderr, backup.ErrArchive.Error())
-}
-
-func TestDeleteKeepsABackupThatIsAheadOfTheArchive(t *testing.T) {
-	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
-	l.registerAndArchive(l.old.Client, 0)
-	l.createBackup(l.old.GetClusterFilePath())
-	require.NoError(t, os.Remove(l.mountPath))
-	l.registerProvider(l.old.Client, 0)
-	name := l.createBackup(l.old.GetClusterFilePath())
-	require.Contains(t, l.runBackupCommand(1, "delete", name).stderr, "the archive ends at leaf")
-	require.NoError(t, os.Symlink(l.location.URL, l.mountPath))
-	l.registerAndArchive(l.old.Client, 0)
-	l.runBackupCommand(0, "delete", name)
-}
-
-func TestDeleteKeepsABackupWhoseEpochHasArchivedNothing(t *testing.T) {
-	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
-	l.registerAndArchive(l.old.Client, 0)
-	l.createBackup(l.old.GetClusterFilePath())
-	node := l.old.Nodes[0]
-	node.Kill()
-	require.NoError(t, errors.Join(node.Start(), l.old.WaitUntilServing(t.Context())))
-	l.registerProvider(l.old.Client, 0)
-	name := l.createBackup(l.old.GetClusterFilePath())
-	epochName := fmt.Sprintf("%016x", l.registerAndArchive(l.old.Client, 0).Epoch)
-	node.Kill()
-
-	// Without the epoch's objects, the archive is one that has taken no write since the cold start.
-	ledgerPath, hiddenPath := l.location.URL+"/ledger/00000", filepath.Join(t.TempDir(), "hidden")
-	require.NoError(t, os.CopyFS(hiddenPath, os.DirFS(ledgerPath)))
-	for _, directory := range []string{"", "epochs", "markers"} {
-		require.NoError(t, os.RemoveAll(filepath.Join(ledgerPath, directory, epochName)))
-	}
-	require.Contains(t, l.runBackupCommand(1, "delete", name).stderr, "has archived nothing")
-	require.NoError(t, errors.Join(os.RemoveAll(ledgerPath), os.Rename(hiddenPath, ledgerPath)))
-	l.runBackupCommand(0, "delete", name)
+	require.Regexp(t, discardedName+` .* discarded\n.* current\n`, l.runBackupCommand(0, "list").stdout)
+	require.Contains(t, l.runBackupCommand(1, "verify", discardedName, "--work-dir", t.TempDir()).stderr, backup.ErrNotInHistory.Error())
+	location := []string{"--url", l.location.URL, "--key-file", l.location.KeyFile}
+	require.Regexp(t, discardedName+` .* unchecked\n`, runCommand(t, 0, append([]string{"backup", "list"}, location...)...).stdout)
+	runCommand(t, 2, append([]string{"backup", "verify", discardedName}, location...)...)
 }
 
 func TestSecondRestoreKeepsTheCutOfAnUnarchivedFirst(t *testing.T) {

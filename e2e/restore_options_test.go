@@ -167,7 +167,7 @@ func TestRestoreFromAnotherLocationOrOntoANewArchiveContinuesTheSchedule(t *test
 		require.NoError(t, restored.Start())
 		l.registerAndArchive(restored.client, 0)
 		name := strings.TrimSpace(runCommand(t, 0, "backup", "create", "--on-nodes", "--cluster", restored.clusterFilePath).stdout)
-		runCommand(t, 0, "backup", "verify", name, "--url", node.Backup.URL, "--key-file", node.Backup.KeyFile)
+		runCommand(t, 0, "backup", "verify", name, "--no-archive", "--url", node.Backup.URL, "--key-file", node.Backup.KeyFile)
 		restored.Kill()
 	}
 }

@@ -55,7 +55,7 @@ func TestNodeThatMayNotListWritesNoBackupUnderARetiredKey(t *testing.T) {
 	}
 	create := []string{"backup", "create", "--on-nodes", "--cluster", cluster.GetClusterFilePath()}
 	rekey := []string{"archive", "rekey", "--archive", backups.URL, "--archive-keys", backups.KeyFile}
-	verify := []string{"backup", "verify", "--url", backups.URL, "--key-file", backups.KeyFile, "--work-dir", t.TempDir()}
+	verify := []string{"backup", "verify", "--no-archive", "--url", backups.URL, "--key-file", backups.KeyFile, "--work-dir", t.TempDir()}
 	runCommand(t, 0, create...)
 	runCommand(t, 0, "archive", "add-key", backups.KeyFile)
 	require.ErrorContains(t, runWithCredentials(rekey...), "copy the key file to every node")

@@ -37,3 +37,22 @@ The write time of its last part tells [a running backup](bugs/running_backup_is_
 
 A scrub at full speed would read the archive three times at the price of egress. It is limited to 256 KiB/s from each location, and one pass in 30 days.
 It copies no retired key, because a missing one is the only sign of a rollback to before a rekey.
+
+## Deleting only oldest first
+
+`backup delete` could remove a later backup for an earlier one, so two deletions could each take the other's backup for its replacement. Markers, a check of the replacement's marker, a second check
+and an undo followed from that, with fifteen bugs. Now only `prune` deletes for a living cluster, and only for a later backup. Such deletions commute, so none of those is needed between two prunes.
+
+The plan was also to drop the records of restores, and let each restore end by writing a full backup. The race with a restore was worked through before any code, and that part was not built:
+
+| Option for that race | Result |
+|---|---|
+| The restore writes a full backup of its cut | It copies the whole state while the cluster is down. If the restore is abandoned, the newest backup has an older state than its predecessors, and is what the next restore and prune choose. |
+| The restore copies its chain under other names, if it discards a later backup | Safe without markers, but the common `--until` restore would pass the whole chain through one machine. |
+| The record holds the manifests, and prune deletes parts only after it has listed the records again | Needs no write by prune, but every reader must look in two places for a manifest, and the rekey needs a marker anyway. |
+| Marker and record, each written before the other is read | Chosen. `models/retention.pml` fails without any of its four steps, and with deletions for an earlier backup. |
+
+The marker's write is no longer optional, which was the open loss. The price is that a location without room for a few empty objects cannot be pruned.
+Prune first deletes the abandoned parts, which need no marker, and `backup delete --cluster-is-gone` works without a write.
+
+Markers now stay for a week. That closes the race with a rekey, which no conditional write could close on NFS.

@@ -362,12 +362,10 @@ func (c *archiveRekeyCommand) checkBackups(ctx context.Context, store *blobstore
 	if findForeignKind(ctx, store) == kindBackups {
 		return nil
 	}
-	names, _, err := backup.ListNames(ctx, store)
-	var backups []*backup.Listed
-	for index := 0; index < len(names) && err == nil; index++ {
-		listed := &backup.Listed{Name: names[index]}
-		if listed.Manifest, err = backup.ReadManifest(ctx, store, listed.Name); err == nil {
-			backups, err = append(backups, listed), listed.Manifest.CheckParts(ctx, store)
+	backups, _, err := backup.ListBackups(ctx, store)
+	for _, listed := range backups {
+		if listed.Err != nil && !errors.Is(listed.Err, backup.ErrNoParent) {
+			err = cmp.Or(err, listed.Err)
 		}
 	}
 	if err != nil || c.ClusterIsGone {

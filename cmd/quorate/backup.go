@@ -33,7 +33,7 @@ type backupCommand struct {
 	Rehearse    backupRehearseCommand    `cmd:"" help:"Restore without writing a cluster, and report the duration and the loss."`
 	Verify      backupVerifyCommand      `cmd:"" help:"Load a backup, and check its rows and entries."`
 	List        backupListCommand        `cmd:"" help:"List the backups."`
-	Delete      backupDeleteCommand      `cmd:"" help:"Delete a backup."`
+	Delete      backupDeleteCommand      `cmd:"" help:"Delete a backup of a cluster that is gone."`
 	Prune       backupPruneCommand       `cmd:"" help:"Delete the backups that a period does not need."`
 }
 
@@ -169,35 +169,77 @@ func (c *backupCreateCommand) useWritableStore(ctx context.Context, action func(
 
 type backupListCommand struct {
 	backupLocationFlags
+	archiveSourceFlags
 }
 
 func (c *backupListCommand) Run(ctx context.Context) error {
-	return c.useStore(ctx, func(store *blobstore.Store) error { return printBackups(ctx, store) })
+	return c.backupLocationFlags.useStore(ctx, func(store *blobstore.Store) error {
+		backups, incomplete, err := backup.ListBackups(ctx, store)
+		if err != nil {
+			return err
+		}
+		// The objects can be listed without the archive, which may be lost.
+		historyByName := map[string]string{}
+		if err := c.readHistories(ctx, store, backups, historyByName); err != nil {
+			fmt.Fprintf(os.Stderr, "Only the archive shows whether a backup's history was discarded, and it was not read: %v\n", err)
+		}
+		return printBackups(backups, incomplete, historyByName)
+	})
 }
 
-// printBackups returns an error if a backup's manifest cannot be read, or it lacks a part or an ancestor.
-func printBackups(ctx context.Context, store *blobstore.Store) error {
-	backups, incomplete, err := backup.ListBackups(ctx, store)
-	if err != nil {
-		return err
-	}
-	rows, unusableCount := newTable("NAME", "CLUSTER", "MIB", "STATE", "PARENT"), 0
+// The values of the column HISTORY.
+const (
+	historyCurrent   = "current"
+	historyDiscarded = "discarded"
+	historyUnchecked = "unchecked"
+)
+
+// readHistories goes on after a backup that it cannot check, such as one of another cluster, and returns the first such error.
+func (c *backupListCommand) readHistories(ctx context.Context, store *blobstore.Store, backups []*backup.Listed, historyByName map[string]string) error {
+	return c.archiveSourceFlags.useStore(ctx, func(archiveStore *quorumstore.Store) (firstErr error) {
+		checkHistory, isFailing := backup.NewHistoryCheck(ledger.NewArchive(archiveStore), store), map[string]bool{}
+		for _, listed := range backups {
+			if listed.Err != nil || isFailing[listed.Manifest.Cluster.ID] {
+				continue
+			}
+			switch err := checkHistory(ctx, listed.Manifest); {
+			case err == nil:
+				historyByName[listed.Name] = historyCurrent
+			case errors.Is(err, backup.ErrNotArchived):
+			case errors.Is(err, backup.ErrNotInHistory):
+				historyByName[listed.Name] = historyDiscarded
+			default:
+				isFailing[listed.Manifest.Cluster.ID], firstErr = true, cmp.Or(firstErr, err)
+			}
+		}
+		return firstErr
+	})
+}
+
+// printBackups returns an error if a backup's manifest cannot be read, it lacks a part or an ancestor, or the newest is discarded.
+func printBackups(backups []*backup.Listed, incomplete []string, historyByName map[string]string) error {
+	rows, unusableCount := newTable("NAME", "CLUSTER", "MIB", "STATE", "PARENT", "HISTORY"), 0
 	for _, listed := range backups {
 		if manifest := listed.Manifest; listed.Err == nil {
 			size := fmt.Sprintf("%.1f", float64(manifest.GetByteCount())/bytesPerMiB)
-			rows.addRow(listed.Name, manifest.Cluster.ID, size, "complete", cmp.Or(manifest.ParentName, "-"))
+			rows.addRow(listed.Name, manifest.Cluster.ID, size, "complete", cmp.Or(manifest.ParentName, "-"), cmp.Or(historyByName[listed.Name], historyUnchecked))
 		} else {
 			unusableCount++
 			rows.addRow(listed.Name, "-", "-", listed.Err)
 		}
 	}
 	for _, name := range incomplete {
-		rows.addRow(name, "-", "-", "incomplete", "-")
+		rows.addRow(name, "-", "-", "incomplete", "-", "-")
 	}
-	if err := rows.Flush(); err != nil || unusableCount == 0 {
+	switch err := rows.Flush(); {
+	case err != nil:
 		return err
+	case unusableCount > 0:
+		return fmt.Errorf("%d of %d backups cannot be read", unusableCount, len(backups))
+	case len(backups) > 0 && historyByName[backups[len(backups)-1].Name] == historyDiscarded:
+		return errors.New("a restore or an accepted loss has discarded the history of the newest backup; create another")
 	}
-	return fmt.Errorf("%d of %d backups cannot be read", unusableCount, len(backups))
+	return nil
 }
 
 // useHistoryCheck gives action the backups, and the check of one against the archive.
@@ -206,7 +248,7 @@ func useHistoryCheck(
 ) error {
 	return backups.useStore(ctx, func(store *blobstore.Store) error {
 		return archive.useStore(ctx, func(archiveStore *quorumstore.Store) error {
-			return action(store, backup.NewHistoryCheck(ledger.NewArchive(archiveStore)))
+			return action(store, backup.NewHistoryCheck(ledger.NewArchive(archiveStore), store))
 		})
 	})
 }
@@ -234,17 +276,13 @@ func (c *backupPruneCommand) Run(ctx context.Context) error {
 
 type backupDeleteCommand struct {
 	Name          string `arg:"" help:"The backup, as 'backup list' names it."`
-	ClusterIsGone bool   `help:"Read no archive, and also delete a backup that a cluster may need: the nodes' last one, one that may still run, or the last that can be restored."`
+	ClusterIsGone bool   `help:"Required: state that no cluster needs this backup. Nothing checks that another can be restored."`
 	backupLocationFlags
-	archiveSourceFlags
 }
 
 func (c *backupDeleteCommand) Run(ctx context.Context) error {
-	deleteBackup := func(store *blobstore.Store, checkHistory backup.HistoryCheck) error {
-		return backup.Delete(ctx, store, c.Name, checkHistory)
+	if !c.ClusterIsGone {
+		return newUsageError("only 'quorate backup prune' keeps a cluster restorable; if no cluster needs this backup, add --cluster-is-gone")
 	}
-	if c.ClusterIsGone {
-		return c.backupLocationFlags.useStore(ctx, func(store *blobstore.Store) error { return deleteBackup(store, nil) })
-	}
-	return useHistoryCheck(ctx, c.backupLocationFlags, c.archiveSourceFlags, deleteBackup)
+	return c.useStore(ctx, func(store *blobstore.Store) error { return backup.Delete(ctx, store, c.Name) })
 }

@@ -56,23 +56,39 @@ func (c *backupRestoreCommand) reportRehearsal(report *backup.Report, timing res
 }
 
 type backupVerifyCommand struct {
-	Name string `arg:"" optional:"" help:"The backup; by default the newest complete one."`
+	Name      string `arg:"" optional:"" help:"The backup; by default the newest complete one."`
+	NoArchive bool   `help:"Check only the backup's own objects, and not whether a restore or an accepted loss has discarded its history."`
 	backupLocationFlags
+	archiveSourceFlags
 	workDirectoryFlags
 }
 
 func (c *backupVerifyCommand) Run(ctx context.Context) error {
-	return c.useStore(ctx, func(store *blobstore.Store) error {
+	verifyBackup := func(store *blobstore.Store, checkHistory backup.HistoryCheck) error {
 		manifest, err := backup.ReadManifest(ctx, store, c.Name)
 		if err != nil {
 			return err
 		}
 		monitor := startRestoreMonitor()
 		err = restore.VerifyBackup(ctx, c.WorkDir, backup.CutOptions{Store: store, Manifest: manifest, Meter: &monitor.meter})
-		if timing := monitor.stopMonitor(); err == nil {
-			fmt.Printf("Backup %s is intact.\n", manifest.Name)
-			timing.printDurations()
+		timing := monitor.stopMonitor()
+		if err != nil {
+			return err
 		}
-		return err
-	})
+		if err := checkHistory(ctx, manifest); err != nil {
+			return fmt.Errorf("the objects of backup %s are intact, but a restore may refuse it: %w", manifest.Name, err)
+		}
+		fmt.Printf("Backup %s is intact.\n", manifest.Name)
+		timing.printDurations()
+		return nil
+	}
+	switch {
+	case c.NoArchive:
+		return c.backupLocationFlags.useStore(ctx, func(store *blobstore.Store) error {
+			return verifyBackup(store, func(context.Context, *backup.Manifest) error { return nil })
+		})
+	case c.Cluster == "" && c.Config == "" && len(c.Archive) == 0:
+		return newUsageError("expected --cluster, --config or --archive, since only the archive shows whether the backup's history was discarded; or --no-archive")
+	}
+	return useHistoryCheck(ctx, c.backupLocationFlags, c.archiveSourceFlags, verifyBackup)
 }

@@ -6,6 +6,6 @@
 
 **Cause.** Only the archive says which history is current, and the command has neither its location nor its key. No manifest records what an epoch has discarded.
 
-**Open.** Requiring the archive would end listings by a reader of backups alone. `prune`, `delete` and `rehearse` read it, so nothing is deleted for such a backup, and nodes with a schedule replace it at once.
+**Fix.** `verify` requires the archive, unless `--no-archive` says otherwise. `list` reads it if it can, and shows each history as `current`, `discarded` or `unchecked`, so a reader of backups alone can still list them.
 
-**Test.** `TestNodesWriteABackupRightAfterAnAcceptedLoss` (e2e) ends with an expected failure.
+**Test.** `TestNodesWriteABackupRightAfterAnAcceptedLoss` (e2e).

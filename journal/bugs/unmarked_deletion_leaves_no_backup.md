@@ -1,6 +1,6 @@
 # A prune that could not write its marker left no backup
 
-`unmarked_deletion_leaves_no_backup`. **Open only at a location that may be full.** **Found by:** A model tester, on SeaweedFS behind a proxy that answered each `PUT` of the prune with 503, and delayed its `DELETE`.
+`unmarked_deletion_leaves_no_backup`. **Fixed.** **Found by:** A model tester, on SeaweedFS behind a proxy that answered each `PUT` of the prune with 503, and delayed its `DELETE`.
 
 **Symptom.** `backup delete` of the later of two backups ran beside that prune. No backup was left, with and without a kill. With the prune's writes served, one was.
 
@@ -15,3 +15,6 @@ S3 defines no status for a full store, so 400, 500, 507 and a 403 that is no den
 
 **Tests.** The case `prune timed out` of `TestConcurrentDeletionsKeepABackupWithoutAnUndo` failed without the fix. `TestOnlySomeRefusalsOfAWriteMayMeanAFullLocation` covers the statuses.
 `TestPruneAtAFullLocationKeepsABackupBesideADeletionThatCanWrite` is an expected failure.
+
+**Closed** by [deleting only oldest first](../backup-retention.md#deleting-only-oldest-first): no complete backup is deleted without its marker. `TestPruneThatCannotMarkDeletesNoCompleteBackup` and
+`TestPruneKeepsTheBackupOfEveryRestoreThatHasSeenNoMarker` replace the tests above.

@@ -84,7 +84,7 @@ func (d *directDestination) storeManifest(ctx context.Context, manifest *Manifes
 }
 
 func (d *directDestination) discardObjects(ctx context.Context) error {
-	if err := deleteObjects(ctx, d.Store, d.manifest.Name, nil); !errors.Is(err, blobstore.ErrNotFound) {
+	if err := deleteObjects(ctx, d.Store, d.manifest.Name); !errors.Is(err, blobstore.ErrNotFound) {
 		return err
 	}
 	return nil

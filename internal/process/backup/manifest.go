@@ -188,14 +188,7 @@ func listNamesUnder(ctx context.Context, store Lister, prefix string) ([]string,
 // ReadManifest returns the manifest of the backup called name or, if name is empty, of the newest complete one.
 func ReadManifest(ctx context.Context, store ObjectStore, name string) (*Manifest, error) {
 	if name == "" {
-		names, err := listNamesUnder(ctx, store, manifestPrefix)
-		if err != nil {
-			return nil, err
-		}
-		if len(names) == 0 {
-			return nil, errors.New("the location holds no complete backup")
-		}
-		name = names[len(names)-1]
+		return readNewestManifest(ctx, store)
 	}
 	if err := validateName(name); err != nil {
 		return nil, err
@@ -215,6 +208,21 @@ func ReadManifest(ctx context.Context, store ObjectStore, name string) (*Manifes
 		return nil, fmt.Errorf("manifest of backup %s: %w", name, err)
 	}
 	return manifest, nil
+}
+
+// readNewestManifest passes over a manifest that a rekey has written again after the deletion of its backup.
+func readNewestManifest(ctx context.Context, store ObjectStore) (*Manifest, error) {
+	names, err := listNamesUnder(ctx, store, manifestPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Backward(names) {
+		manifest, err := ReadManifest(ctx, store, name)
+		if err != nil || !errors.Is(RequireNoDeletion(ctx, store, name), ErrDeletionBegun) || !errors.Is(manifest.CheckParts(ctx, store), blobstore.ErrNotFound) {
+			return manifest, err
+		}
+	}
+	return nil, errors.New("the location holds no complete backup")
 }
 
 // ParseManifest decodes and validates a manifest.

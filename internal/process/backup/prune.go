@@ -1,7 +1,7 @@
 package backup
 
 // Prune deletes a backup only for one that replaces it: the base, from which a restore reaches any time of the kept period.
-// The base has been read whole, and the archive's current history contains it. See journal/backup-retention.md.
+// The base has been read whole, and the archive's current history contains it. deletion.go has the protocol.
 
 import (
 	"cmp"
@@ -26,7 +26,7 @@ type PruneOptions struct {
 	DryRun bool
 	// CheckHistory is required.
 	CheckHistory HistoryCheck
-	// OnSkip, if set, receives each backup that replaces no other, with an ErrNotInHistory or ErrDeletionBegun.
+	// OnSkip, if set, receives each backup that replaces no other, with an ErrNotInHistory.
 	OnSkip func(name string, err error)
 	// OnDelete receives each backup's name after its deletion.
 	OnDelete func(name string)
@@ -44,12 +44,16 @@ type pruner struct {
 	backups    []*Listed
 	incomplete []string
 	records    []string
+	// markersByName has the markers of deletions.
+	markersByName map[string][]string
 }
 
 // prunePlan has what a base replaces. Each backup precedes its parent.
 type prunePlan struct {
 	baseName                      string
 	complete, incomplete, records []string
+	// remainders are incomplete, because their deletion was interrupted or a rekey has written objects again.
+	remainders []string
 }
 
 // Prune keeps the backups of the period, the last one before it that can be restored, the nodes' last one, those that a
@@ -63,6 +67,9 @@ func Prune(ctx context.Context, store ObjectStore, options PruneOptions) (err er
 	if p.records, err = store.List(ctx, export.RestorePrefix); err != nil {
 		return err
 	}
+	if p.markersByName, err = listMarkers(ctx, store); err != nil {
+		return err
+	}
 	var damageErr error
 	for {
 		base := p.findBase()
@@ -71,12 +78,12 @@ func Prune(ctx context.Context, store ObjectStore, options PruneOptions) (err er
 			return err
 		}
 		if len(plan.complete) > 0 {
-			base.Err = checkReplacement(ctx, store, p.CheckHistory, base.Manifest, nil)
+			base.Err = checkReplacement(ctx, store, p.CheckHistory, base.Manifest)
 		}
 		if len(plan.complete) == 0 || base.Err == nil {
 			return errors.Join(p.deletePlanned(ctx, plan), damageErr)
 		}
-		if isSkippable(base.Err) {
+		if errors.Is(base.Err, ErrNotInHistory) {
 			if p.OnSkip != nil {
 				p.OnSkip(base.Name, base.Err)
 			}
@@ -141,7 +148,11 @@ func (p *pruner) planDeletions(base *Listed) (plan prunePlan, _ error) {
 	}
 	for _, name := range p.incomplete {
 		// The parts of a kept backup's parent stay, in case its manifest is recovered.
-		if name < newestName && isBefore(name, p.Now.Add(-maxCreationTime)) && !isKept[name] {
+		switch {
+		case isKept[name]:
+		case len(p.markersByName[name]) > 0:
+			plan.remainders = append(plan.remainders, name)
+		case name < newestName && isBefore(name, p.Now.Add(-maxCreationTime)):
 			plan.incomplete = append(plan.incomplete, name)
 		}
 	}
@@ -158,20 +169,37 @@ func (p *pruner) deletePlanned(ctx context.Context, plan prunePlan) error {
 			abandonedNames = append(abandonedNames, name)
 		}
 	}
-	guard := &deletionGuard{replacementName: plan.baseName, restoreRecords: p.records}
-	for index, name := range slices.Concat(plan.complete, abandonedNames) {
-		if index == len(plan.complete) {
-			guard = nil
-		}
+	// These need no marker, so they make room for the markers in a full location.
+	if err := p.deleteBackups(ctx, slices.Concat(plan.remainders, abandonedNames)); err != nil {
+		return err
+	}
+	if p.DryRun {
+		return p.deleteBackups(ctx, plan.complete)
+	}
+	if err := markDeletions(ctx, p.store, plan.complete, p.records); err != nil {
+		return err
+	}
+	if err := p.deleteBackups(ctx, plan.complete); err != nil {
+		return err
+	}
+	if err := runForEach(ctx, 1, plan.records, p.store.Delete); err != nil {
+		return err
+	}
+	listedNames := slices.Clone(p.incomplete)
+	for _, listed := range p.backups {
+		listedNames = append(listedNames, listed.Name)
+	}
+	return deleteOldMarkers(ctx, p.store, listedNames, p.Now)
+}
+
+func (p *pruner) deleteBackups(ctx context.Context, names []string) error {
+	for _, name := range names {
 		if !p.DryRun {
-			if err := deleteObjects(ctx, p.store, name, guard); err != nil && !errors.Is(err, blobstore.ErrNotFound) {
+			if err := deleteObjects(ctx, p.store, name); err != nil && !errors.Is(err, blobstore.ErrNotFound) {
 				return err
 			}
 		}
 		p.OnDelete(name)
 	}
-	if p.DryRun {
-		return nil
-	}
-	return runForEach(ctx, 1, plan.records, p.store.Delete)
+	return nil
 }

@@ -1,7 +1,7 @@
 package backup
 
 // The archive says which backups a restore has discarded only once the restored cluster has started.
-// So a restore leaves a record beside the backups.
+// So a restore leaves a record beside the backups; see deletion.go.
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
-// RecordRestore makes Prune and Delete keep the backup called name until one that began after restoreTime replaces it.
+// RecordRestore makes Prune keep the backup called name until one that began after restoreTime replaces it.
 // The restore may discard the history of every backup in between.
 func RecordRestore(ctx context.Context, store ObjectStore, name string, restoreTime time.Time) error {
 	return store.Write(ctx, export.RestorePrefix+formatNameTime(restoreTime)+"-"+name, nil)
@@ -26,18 +26,6 @@ func RecordRestore(ctx context.Context, store ObjectStore, name string, restoreT
 func parseRestoreRecord(record string) (timeText, backupName string) {
 	timeText, backupName, _ = strings.Cut(strings.TrimPrefix(record, export.RestorePrefix), "-")
 	return timeText, backupName
-}
-
-// checkNotRestored returns an error if a restore has used the backup called name, and none of backups began after that.
-func checkNotRestored(ctx context.Context, store ObjectStore, name string, backups []*Listed) error {
-	records, err := store.List(ctx, export.RestorePrefix)
-	for _, record := range records {
-		timeText, restoredName := parseRestoreRecord(record)
-		if restoredName == name && !slices.ContainsFunc(backups, func(listed *Listed) bool { return listed.Manifest != nil && listed.Name > timeText }) {
-			return fmt.Errorf("a restored cluster continues backup %s, and has no backup here; create one first or, if that cluster is gone, add --cluster-is-gone", name)
-		}
-	}
-	return err
 }
 
 // CheckLaterBackupsAreKept returns an error if store has a backup after report.Backup whose history the restore discards.

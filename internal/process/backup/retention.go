@@ -1,8 +1,5 @@
 package backup
 
-// A backup is deleted before its parent, and its manifest before its parts. An interruption therefore
-// leaves only backups that can be restored, and incomplete ones.
-
 import (
 	"cmp"
 	"context"
@@ -12,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 )
 
@@ -21,6 +17,9 @@ const (
 	// maxPartInterval is how long after its last part an incomplete backup counts as running. Its leases last a minute.
 	maxPartInterval = time.Hour
 )
+
+// ErrNoParent is the Listed.Err of a backup whose own objects are complete.
+var ErrNoParent = errors.New("is missing or cannot be restored")
 
 func getConcurrency(store ObjectStore) int {
 	if store.IsSynchronous() {
@@ -39,6 +38,7 @@ type Listed struct {
 }
 
 // ListBackups returns the backups with a manifest, and the names of the incomplete ones, oldest first. It reads no part.
+// What a rekey has written again of a deleted backup counts as incomplete.
 func ListBackups(ctx context.Context, store ObjectStore) (backups []*Listed, incomplete []string, err error) {
 	names, incomplete, err := ListNames(ctx, store)
 	if err != nil {
@@ -66,12 +66,22 @@ func ListBackups(ctx context.Context, store ObjectStore) (backups []*Listed, inc
 			continue
 		}
 		if parent := backupByName[child.Manifest.ParentName]; parent == nil || parent.Err != nil {
-			child.Err = fmt.Errorf("its parent %s is missing or cannot be restored", child.Manifest.ParentName)
+			child.Err = fmt.Errorf("its parent %s %w", child.Manifest.ParentName, ErrNoParent)
 		} else {
 			child.Err = checkParent(child.Manifest, parent.Manifest)
 		}
 	}
-	return backups, incomplete, nil
+	// A marker precedes the deletion of every object, so this listing explains all that were missing above.
+	markersByName, err := listMarkers(ctx, store)
+	backups = slices.DeleteFunc(backups, func(listed *Listed) bool {
+		isDeleted := (errors.Is(listed.Err, blobstore.ErrNotFound) || errors.Is(listed.Err, ErrNoParent)) && len(markersByName[listed.Name]) > 0
+		if isDeleted {
+			incomplete = append(incomplete, listed.Name)
+		}
+		return isDeleted
+	})
+	slices.Sort(incomplete)
+	return backups, incomplete, err
 }
 
 // rereadManifest is ReadManifest for a caller that acts on damage, which one corrupt response does not show.
@@ -106,109 +116,6 @@ func hasRecentPart(ctx context.Context, store ObjectStore, name string, now time
 		}
 	}
 	return false, err
-}
-
-// checkNotInUse returns an error if a cluster may need the backup called name. backups has it, if it is complete, and the later ones.
-func checkNotInUse(ctx context.Context, store ObjectStore, name string, backups []*Listed) error {
-	if findNextParent(backups) == name {
-		return fmt.Errorf("the nodes continue backup %s; run 'quorate backup create --on-nodes --full' first or, if that cluster is gone, add --cluster-is-gone", name)
-	}
-	if len(backups) > 0 && backups[0].Name == name {
-		return checkNotRestored(ctx, store, name, backups)
-	}
-	isRunning, err := hasRecentPart(ctx, store, name, time.Now())
-	if err == nil && isRunning {
-		return fmt.Errorf("backup %s may still run, since it has stored a part within %s; wait or, if that cluster is gone, add --cluster-is-gone", name, maxPartInterval)
-	}
-	return err
-}
-
-// Delete removes a complete or incomplete backup, unless another continues it or a cluster may need it.
-// A nil checkHistory states that the cluster is gone.
-func Delete(ctx context.Context, store ObjectStore, name string, checkHistory HistoryCheck) error {
-	if err := validateName(name); err != nil {
-		return err
-	}
-	names, err := listNamesUnder(ctx, store, manifestPrefix)
-	firstIndex, isListed := slices.BinarySearch(names, name)
-	if err == nil && !isListed {
-		err = requireNoManifest(ctx, store, name)
-	}
-	if err != nil {
-		return err
-	}
-	var backups []*Listed
-	for _, listedName := range names[firstIndex:] {
-		backups = append(backups, &Listed{Name: listedName})
-	}
-	err = runForEach(ctx, getConcurrency(store), backups, func(ctx context.Context, listed *Listed) (err error) {
-		switch listed.Manifest, err = rereadManifest(ctx, store, listed.Name); {
-		case errors.Is(err, blobstore.ErrDamaged) || errors.Is(err, blobstore.ErrNotFound):
-		case errors.Is(err, blobstore.ErrUnknownKey) && listed.Name == name:
-		case err != nil:
-			return fmt.Errorf("find the backups that continue %s: %w", name, err)
-		case listed.Manifest.ParentName == name:
-			return fmt.Errorf("backup %s continues %s; delete that one first, or use 'quorate backup prune'", listed.Name, name)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	} else if checkHistory == nil {
-		return deleteObjects(ctx, store, name, nil)
-	}
-	records, err := store.List(ctx, export.RestorePrefix)
-	if err == nil {
-		err = checkNotInUse(ctx, store, name, backups)
-	}
-	var guard *deletionGuard
-	if err == nil && isListed {
-		guard = &deletionGuard{restoreRecords: records}
-		guard.replacementName, err = findReplacement(ctx, store, name, checkHistory)
-	}
-	if err != nil {
-		return err
-	}
-	return deleteObjects(ctx, store, name, guard)
-}
-
-// deleteObjects takes a nil guard for a backup that needs no replacement.
-func deleteObjects(ctx context.Context, store ObjectStore, name string, guard *deletionGuard) error {
-	objectCount := 0
-	if guard != nil {
-		if err := guard.deleteManifest(ctx, store, name); err != nil {
-			return err
-		}
-		objectCount++
-	}
-	for _, prefix := range []string{manifestPrefix + name, export.DeletionPrefix + name, partPrefix + name + "/"} {
-		objectNames, err := store.List(ctx, prefix)
-		objectNames = slices.DeleteFunc(objectNames, func(name string) bool { return !IsObjectName(name) })
-		if err == nil {
-			err = runForEach(ctx, getConcurrency(store), objectNames, store.Delete)
-		}
-		if err != nil {
-			return fmt.Errorf("delete backup %s: %w", name, err)
-		}
-		objectCount += len(objectNames)
-	}
-	if objectCount == 0 {
-		return fmt.Errorf("backup %s: %w", name, blobstore.ErrNotFound)
-	}
-	if err := removeDirectories(ctx, store, partPrefix+name+"/"); err != nil {
-		return fmt.Errorf("delete backup %s: %w", name, err)
-	}
-	return nil
-}
-
-// removeDirectories removes the empty directories of a backup's groups, and then backupDirectory.
-func removeDirectories(ctx context.Context, store ObjectStore, backupDirectory string) error {
-	directories, err := store.ListDirectories(ctx, backupDirectory)
-	if err != nil {
-		return err
-	}
-	directories = slices.DeleteFunc(directories, func(name string) bool { return !IsObjectName(name) })
-	return runForEach(ctx, 1, append(directories, backupDirectory), store.RemoveEmptyDirectory)
 }
 
 // findNextParent returns the name of the backup that the newest cluster's nodes will continue, or "".

@@ -20,14 +20,13 @@ func TestDeleteRemovesTheDirectoriesOfABackup(t *testing.T) {
 	for partition := range uint32(2) {
 		require.NoError(t, store.Write(t.Context(), export.MakePartName(testBackupName, partition, 0), nil))
 	}
-	require.ErrorContains(t, Delete(t.Context(), store, testBackupName, NewHistoryCheck(nil)), "may still run")
-	require.NoError(t, Delete(t.Context(), store, testBackupName, nil))
+	require.NoError(t, Delete(t.Context(), store, testBackupName))
 	directories, err := store.ListDirectories(t.Context(), partPrefix)
 	require.NoError(t, err)
 	require.Empty(t, directories)
 }
 
-func TestAbandonedBackupIsDeletedWithoutEndingTheChain(t *testing.T) {
+func TestBackupRunsUntilEveryGroupHasStoppedWriting(t *testing.T) {
 	t.Parallel()
 	location, writeTime := blobtest.NewDirectory(t), time.Now().Add(-2*maxPartInterval)
 	store := blobtest.Open(t, location)
@@ -35,13 +34,14 @@ func TestAbandonedBackupIsDeletedWithoutEndingTheChain(t *testing.T) {
 		require.NoError(t, store.Write(t.Context(), export.MakePartName(testBackupName, partition, 0), nil))
 	}
 	for partition := range uint32(2) {
-		require.ErrorContains(t, Delete(t.Context(), store, testBackupName, NewHistoryCheck(nil)), "may still run")
+		isRunning, err := hasRecentPart(t.Context(), store, testBackupName, time.Now())
+		require.NoError(t, err)
+		require.True(t, isRunning)
 		require.NoError(t, os.Chtimes(filepath.Join(location.URL, export.MakePartName(testBackupName, partition, 0)), writeTime, writeTime))
 	}
-	require.NoError(t, Delete(t.Context(), store, testBackupName, NewHistoryCheck(nil)))
-	directories, err := store.ListDirectories(t.Context(), partPrefix)
+	isRunning, err := hasRecentPart(t.Context(), store, testBackupName, time.Now())
 	require.NoError(t, err)
-	require.Empty(t, directories)
+	require.False(t, isRunning)
 }
 
 func TestEmptyDirectoryIsNoIncompleteBackup(t *testing.T) {

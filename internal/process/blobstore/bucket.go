@@ -7,9 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -66,13 +64,6 @@ func (b bucketBackend) ReadRange(ctx context.Context, name string, offset, lengt
 	}
 	defer reader.Close()
 	return readContent(ctx, reader, reader.Size()-offset, length)
-}
-
-// MayBeFull reports whether a write may have failed for lack of space. S3 defines no status for that, so each store has its own.
-func MayBeFull(err error) bool {
-	statusCodes := []int{http.StatusBadRequest, http.StatusForbidden, http.StatusInternalServerError, http.StatusInsufficientStorage}
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) ||
-		gcerrors.Code(err) != gcerrors.PermissionDenied && slices.ContainsFunc(statusCodes, func(code int) bool { return hasStatus(err, code) })
 }
 
 func hasStatus(err error, statusCode int) bool {

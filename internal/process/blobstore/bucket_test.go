@@ -22,24 +22,6 @@ func openMockBucket(t *testing.T, handler http.HandlerFunc) *blobstore.Store {
 	return blobtest.Open(t, location)
 }
 
-func TestOnlySomeRefusalsOfAWriteMayMeanAFullLocation(t *testing.T) {
-	t.Setenv("AWS_MAX_ATTEMPTS", "1")
-	for errorCode, test := range map[string]struct {
-		statusCode int
-		mayBeFull  bool
-	}{
-		"AccessDenied": {http.StatusForbidden, false}, "SlowDown": {http.StatusServiceUnavailable, false},
-		"QuotaExceeded": {http.StatusForbidden, true}, "InsufficientStorage": {http.StatusInsufficientStorage, true},
-	} {
-		err := openMockBucket(t, func(w http.ResponseWriter, _ *http.Request) {
-			w.WriteHeader(test.statusCode)
-			_, _ = io.WriteString(w, "<Error><Code>"+errorCode+"</Code></Error>")
-		}).Write(t.Context(), "object", nil)
-		require.ErrorContains(t, err, errorCode)
-		require.Equal(t, test.mayBeFull, blobstore.MayBeFull(err), errorCode)
-	}
-}
-
 func TestChecksumSettingAppliesWithStaticCredentials(t *testing.T) {
 	for setting, isAccepted := range map[string]bool{"when_required": true, "when_supported": false} {
 		t.Setenv("AWS_REQUEST_CHECKSUM_CALCULATION", setting)

@@ -266,7 +266,7 @@ func (r *restoration) runAttempt(ctx context.Context, buildCut func(context.Cont
 // A restore with NewArchive discards nothing of the original's history.
 func (r *restoration) recordRestore(ctx context.Context) error {
 	recordErr := backup.RecordRestore(ctx, r.Backups, r.Cut.Manifest.Name, r.Cluster.RestoreTime)
-	// A deletion that has not seen the record has its marker, or has removed the manifest by now.
+	// A prune that has not seen the record has written its marker by now. Those of earlier releases remove it with the backup.
 	deletionErr := backup.RequireNoDeletion(ctx, r.Backups, r.Cut.Manifest.Name)
 	if _, err := backup.ReadManifest(ctx, r.Backups, r.Cut.Manifest.Name); err != nil {
 		return fmt.Errorf("confirm that the backup was not deleted during the restore: %w", err)

@@ -280,8 +280,8 @@ func TestDamageAnywhereInAChainIsFound(t *testing.T) {
 	*full.GetGroup(0).RowHash++
 	require.ErrorContains(t, c.loadBackup(full), "have hash")
 
-	require.ErrorContains(t, backup.Delete(ctx, c.store, full.Name, nil), "continues")
-	require.NoError(t, backup.Delete(ctx, c.store, last.Name, nil))
+	require.ErrorContains(t, backup.Delete(ctx, c.store, full.Name), "continues")
+	require.NoError(t, backup.Delete(ctx, c.store, last.Name))
 	require.Empty(t, c.requireBackup(backup.CreateOptions{}).ParentName, "the nodes must notice that their last backup is gone")
 }
 

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -19,7 +17,6 @@ import (
 	"github.com/nivara-health/quorate/internal/process/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // faultyBackupStore omits hiddenNames from its listings of the manifests, and fails one read of corruptName.
@@ -45,7 +42,7 @@ func (s *faultyBackupStore) Read(ctx context.Context, name string) ([]byte, erro
 }
 
 // acceptHistory is the backup.HistoryCheck of a cluster without an archive.
-func acceptHistory(context.Context, *backup.Manifest, *backup.Manifest) error { return nil }
+func acceptHistory(context.Context, *backup.Manifest) error { return nil }
 
 // pruneLater prunes store as if delay had passed.
 func (c *chainTest) pruneLater(store backup.ObjectStore, delay time.Duration) (deletedNames []string, _ error) {
@@ -62,7 +59,7 @@ func TestOneWrongResponseDeletesNoBackup(t *testing.T) {
 	later := c.requireBackup(backup.CreateOptions{IsFull: true})
 	names := []string{full.Name, incremental.Name, later.Name}
 	for _, store := range []*faultyBackupStore{{Store: c.store, hiddenNames: names}, {Store: c.store, corruptName: export.ManifestPrefix + incremental.Name}} {
-		require.Error(t, backup.Delete(t.Context(), store, full.Name, nil))
+		require.Error(t, backup.Delete(t.Context(), store, full.Name))
 	}
 	_, err := c.pruneLater(&faultyBackupStore{Store: c.store, hiddenNames: names[:2]}, 48*time.Hour)
 	require.ErrorContains(t, err, "the listing lacks")
@@ -112,7 +109,7 @@ func TestPruneKeepsABackupThatStillRuns(t *testing.T) {
 
 // datedBackupStore reports writeTime for every object.
 type datedBackupStore struct {
-	*blobstore.Store
+	backup.ObjectStore
 	writeTime time.Time
 }
 
@@ -125,35 +122,12 @@ func TestIncompleteBackupIsDeletedOnlyOnceItGetsNoParts(t *testing.T) {
 	name, pruneTime := "20261231T000000.000Z-0123456789abcdef", time.Unix(0, c.GetUnixNanos()).Add(48*time.Hour)
 	require.NoError(t, c.store.Write(t.Context(), export.MakePartName(name, 0, 0), nil))
 	c.requireBackup(backup.CreateOptions{Store: c.store})
-	require.ErrorContains(t, backup.Delete(t.Context(), c.store, name, acceptHistory), "may still run")
 	deletedNames, err := c.pruneLater(datedBackupStore{c.store, pruneTime}, 48*time.Hour)
 	require.NoError(t, err)
 	require.Empty(t, deletedNames)
 	deletedNames, err = c.pruneLater(datedBackupStore{c.store, pruneTime.Add(-2 * time.Hour)}, 48*time.Hour)
 	require.NoError(t, err)
 	require.Equal(t, []string{name}, deletedNames)
-}
-
-func TestDeleteRefusesARestoredBackupUntilALaterOneIsComplete(t *testing.T) {
-	c := startChainTest(t)
-	direct := backup.CreateOptions{Store: c.store}
-	restored, _ := c.requireBackup(direct), c.requireBackup(direct)
-	c.scheduler.RunFor(time.Second)
-	require.NoError(t, backup.RecordRestore(t.Context(), c.store, restored.Name, time.Unix(0, c.GetUnixNanos())))
-	require.ErrorContains(t, backup.Delete(t.Context(), c.store, restored.Name, acceptHistory), "a restored cluster continues")
-	c.scheduler.RunFor(time.Second)
-	c.requireBackup(direct)
-	require.NoError(t, backup.Delete(t.Context(), c.store, restored.Name, acceptHistory))
-}
-
-func TestDeleteRefusesTheBackupThatTheNodesContinue(t *testing.T) {
-	c := startChainTest(t)
-	c.isWriteOnly = true
-	first := c.requireBackup(backup.CreateOptions{})
-	c.requireBackup(backup.CreateOptions{Store: c.store})
-	require.ErrorContains(t, backup.Delete(t.Context(), c.store, first.Name, acceptHistory), "the nodes continue")
-	c.requireBackup(backup.CreateOptions{IsFull: true})
-	require.NoError(t, backup.Delete(t.Context(), c.store, first.Name, acceptHistory))
 }
 
 func TestNodesBeginANewChainIfAPermittedListingFails(t *testing.T) {
@@ -194,146 +168,149 @@ func TestPruneKeepsTheBackupsOfAnotherCluster(t *testing.T) {
 	require.Equal(t, []string{replaced.Name}, deletedNames)
 }
 
-// interleavedBackupStore calls beforeDelete before its first deletion.
+// interleavedBackupStore calls interleave before the request with requestIndex, among its listings, writes and deletions.
 type interleavedBackupStore struct {
 	*blobstore.Store
-	beforeDelete func()
+	requestIndex int
+	interleave   func()
 }
 
-func (s *interleavedBackupStore) Delete(ctx context.Context, name string) error {
-	if beforeDelete := s.beforeDelete; beforeDelete != nil {
-		s.beforeDelete = nil
-		beforeDelete()
-	}
-	return s.Store.Delete(ctx, name)
-}
-
-// unwritableBackupStore fails each write under prefix with err.
-type unwritableBackupStore struct {
-	backup.ObjectStore
-	prefix string
-	err    error
-}
-
-func (s unwritableBackupStore) Write(ctx context.Context, name string, blocks ...[]byte) error {
-	if strings.HasPrefix(name, s.prefix) {
-		return s.err
-	}
-	return s.ObjectStore.Write(ctx, name, blocks...)
-}
-
-func TestConcurrentDeletionsKeepABackupWithoutAnUndo(t *testing.T) {
-	noUndo, denied := unwritableBackupStore{prefix: export.ManifestPrefix, err: context.Canceled}, unwritableBackupStore{err: fs.ErrPermission}
-	full, timedOut := unwritableBackupStore{err: syscall.ENOSPC}, unwritableBackupStore{err: blobstore.ErrTimeout}
-	for name, test := range map[string]struct{ prune, delete unwritableBackupStore }{
-		"killed": {noUndo, noUndo}, "both denied": {denied, denied}, "prune denied": {denied, noUndo}, "full location": {full, full},
-		"prune timed out": {timedOut, noUndo},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startChainTest(t)
-			c.requireBackup(backup.CreateOptions{Store: c.store})
-			for _, isPruneInterrupted := range []bool{true, false} {
-				later := c.requireBackup(backup.CreateOptions{Store: c.store})
-				runInterrupted := func(store backup.ObjectStore) {
-					test.prune.ObjectStore = store
-					_, _ = c.pruneLater(test.prune, 2*time.Hour)
-				}
-				runOther := func(store backup.ObjectStore) {
-					test.delete.ObjectStore = store
-					_ = backup.Delete(t.Context(), test.delete, later.Name, acceptHistory)
-				}
-				if !isPruneInterrupted {
-					runInterrupted, runOther = runOther, runInterrupted
-				}
-				runInterrupted(&interleavedBackupStore{Store: c.store, beforeDelete: func() { runOther(c.store) }})
-				require.NotEmpty(t, c.listUsable())
-			}
-		})
+func (s *interleavedBackupStore) countRequest() {
+	if s.requestIndex--; s.requestIndex == -1 {
+		s.interleave()
 	}
 }
 
-func TestPruneAtAFullLocationKeepsABackupBesideADeletionThatCanWrite(t *testing.T) {
-	c := startChainTest(t)
-	c.requireBackup(backup.CreateOptions{Store: c.store})
-	later := c.requireBackup(backup.CreateOptions{Store: c.store})
-	interleaved := &interleavedBackupStore{Store: c.store, beforeDelete: func() { _ = backup.Delete(t.Context(), c.store, later.Name, acceptHistory) }}
-	_, _ = c.pruneLater(unwritableBackupStore{ObjectStore: interleaved, err: syscall.ENOSPC}, 2*time.Hour)
-	knownbug.ExpectFailure(t, "unmarked_deletion_leaves_no_backup", func() error {
-		if len(c.listUsable()) == 0 {
-			return errors.New("no backup is left")
-		}
-		return nil
-	})
-}
-
-func TestPruneEndsAKilledDeletionEvenAtAFullLocation(t *testing.T) {
-	c := startChainTest(t)
-	direct := backup.CreateOptions{Store: c.store}
-	first, second, marked := c.requireBackup(direct), c.requireBackup(direct), c.requireBackup(direct)
-	require.NoError(t, c.store.Write(t.Context(), export.DeletionPrefix+marked.Name+"-KILLED", nil))
-	full := unwritableBackupStore{ObjectStore: c.store, err: syscall.ENOSPC}
-	for _, expectedNames := range [][]string{{first.Name}, {marked.Name, second.Name}} {
-		deletedNames, err := c.pruneLater(full, 2*time.Hour)
-		require.NoError(t, err)
-		require.Equal(t, expectedNames, deletedNames)
-		c.requireBackup(direct)
-	}
-	markers, err := c.store.List(t.Context(), export.DeletionPrefix)
-	require.NoError(t, err)
-	require.Empty(t, markers)
-}
-
-// markerlessBackupStore lists no markers of deletions, as an earlier release reads none.
-type markerlessBackupStore struct{ *blobstore.Store }
-
-func (s markerlessBackupStore) List(ctx context.Context, prefix string) ([]string, error) {
-	if strings.HasPrefix(prefix, export.DeletionPrefix) {
-		return nil, nil
-	}
+func (s *interleavedBackupStore) List(ctx context.Context, prefix string) ([]string, error) {
+	s.countRequest()
 	return s.Store.List(ctx, prefix)
 }
 
-func TestDeletionKeepsABackupThatARestoreUsesMeanwhile(t *testing.T) {
-	c := startChainTest(t)
-	direct := backup.CreateOptions{Store: c.store}
-	for _, usesPrune := range []bool{false, true} {
-		restored, _ := c.requireBackup(direct), c.requireBackup(direct)
-		c.scheduler.RunFor(time.Second)
-		store := &interleavedBackupStore{Store: c.store, beforeDelete: func() {
-			require.NoError(t, backup.RecordRestore(t.Context(), c.store, restored.Name, time.Unix(0, c.GetUnixNanos())))
-		}}
-		var err error
-		if usesPrune {
-			_, err = c.pruneLater(store, 2*time.Hour)
-		} else {
-			err = backup.Delete(t.Context(), store, restored.Name, acceptHistory)
+func (s *interleavedBackupStore) Write(ctx context.Context, name string, blocks ...[]byte) error {
+	s.countRequest()
+	return s.Store.Write(ctx, name, blocks...)
+}
+
+func (s *interleavedBackupStore) Delete(ctx context.Context, name string) error {
+	s.countRequest()
+	return s.Store.Delete(ctx, name)
+}
+
+// copyObjects returns a function that makes the store what it is now.
+func (c *chainTest) copyObjects() (reset func()) {
+	ctx, contentByName := c.t.Context(), map[string][]byte{}
+	forEachObject := func(visit func(name string) error) {
+		names, err := c.store.List(ctx, "")
+		require.NoError(c.t, err)
+		for _, name := range names {
+			require.NoError(c.t, visit(name))
 		}
-		require.ErrorContains(t, err, "a restore has used it meanwhile")
-		require.NoError(t, c.loadBackup(restored))
-		require.Contains(t, c.listUsable(), restored.Name)
+	}
+	forEachObject(func(name string) (err error) {
+		contentByName[name], _, err = c.store.ReadVerified(ctx, name)
+		return err
+	})
+	return func() {
+		forEachObject(func(name string) error { return c.store.Delete(ctx, name) })
+		for name, content := range contentByName {
+			require.NoError(c.t, c.store.WriteEncoded(ctx, name, content))
+		}
 	}
 }
 
-func TestConcurrentDeletionsKeepABackup(t *testing.T) {
-	for name, isPruneInterrupted := range map[string]bool{"delete ends first": true, "prune ends first": false} {
-		t.Run(name, func(t *testing.T) {
-			c := startChainTest(t)
-			direct := backup.CreateOptions{Store: c.store}
-			kept, later := c.requireBackup(direct), c.requireBackup(direct)
-			runInterrupted := func(store backup.ObjectStore) error {
-				_, err := c.pruneLater(store, 2*time.Hour)
-				return err
-			}
-			runOther := func(store backup.ObjectStore) error {
-				return backup.Delete(t.Context(), store, later.Name, acceptHistory)
-			}
-			if !isPruneInterrupted {
-				kept, runInterrupted, runOther = later, runOther, runInterrupted
-			}
-			err := runInterrupted(&interleavedBackupStore{Store: c.store, beforeDelete: func() { require.NoError(t, runOther(markerlessBackupStore{c.store})) }})
-			require.Equal(t, []string{kept.Name}, c.listUsable())
-			require.ErrorContains(t, err, "its replacement can no longer be read")
-			require.NoError(t, c.loadBackup(kept))
-		})
+// interleaveWithPrune runs one prune for each of its requests, with interleave before that request, and then verify.
+func (c *chainTest) interleaveWithPrune(interleave, verify func()) {
+	reset := c.copyObjects()
+	for requestIndex := 0; ; requestIndex++ {
+		reset()
+		store := &interleavedBackupStore{c.store, requestIndex, interleave}
+		if _, _ = c.pruneLater(store, 2*time.Hour); store.requestIndex >= 0 {
+			return
+		}
+		verify()
+	}
+}
+
+func TestPruneKeepsTheBackupOfEveryRestoreThatHasSeenNoMarker(t *testing.T) {
+	c := startChainTest(t)
+	c.requireBackup(backup.CreateOptions{})
+	restored := c.requireBackup(backup.CreateOptions{})
+	c.requireBackup(backup.CreateOptions{IsFull: true})
+	c.scheduler.RunFor(time.Second)
+	var restoreErr error
+	countByOutcome := map[bool]int{}
+	c.interleaveWithPrune(func() {
+		require.NoError(t, backup.RecordRestore(t.Context(), c.store, restored.Name, time.Unix(0, c.GetUnixNanos())))
+		restoreErr = backup.RequireNoDeletion(t.Context(), c.store, restored.Name)
+	}, func() {
+		if countByOutcome[restoreErr == nil]++; restoreErr == nil {
+			require.Contains(t, c.listUsable(), restored.Name)
+			require.NoError(t, backup.RequireNoDeletion(t.Context(), c.store, restored.Name))
+		}
+	})
+	require.Len(t, countByOutcome, 2)
+}
+
+func TestConcurrentPrunesKeepTheLaterBase(t *testing.T) {
+	c := startChainTest(t)
+	direct := backup.CreateOptions{Store: c.store}
+	c.requireBackup(direct)
+	c.requireBackup(direct)
+	c.scheduler.RunFor(time.Minute)
+	newest := c.requireBackup(direct)
+	c.interleaveWithPrune(func() {
+		_, err := c.pruneLater(c.store, time.Hour-30*time.Second)
+		require.NoError(t, err)
+	}, func() { require.Contains(t, c.listUsable(), newest.Name) })
+}
+
+// fullBackupStore fails each write.
+type fullBackupStore struct{ *blobstore.Store }
+
+func (fullBackupStore) Write(context.Context, string, ...[]byte) error { return syscall.ENOSPC }
+
+func TestPruneThatCannotMarkDeletesNoCompleteBackup(t *testing.T) {
+	c := startChainTest(t)
+	abandonedName := "20261231T000000.000Z-0123456789abcdef"
+	require.NoError(t, c.store.Write(t.Context(), export.MakePartName(abandonedName, 0, 0), nil))
+	first, second := c.requireBackup(backup.CreateOptions{Store: c.store}), c.requireBackup(backup.CreateOptions{Store: c.store})
+	deletedNames, err := c.pruneLater(datedBackupStore{ObjectStore: fullBackupStore{c.store}}, 48*time.Hour)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Equal(t, []string{abandonedName}, deletedNames)
+	require.Equal(t, []string{first.Name, second.Name}, c.listUsable())
+	require.NoError(t, backup.Delete(t.Context(), fullBackupStore{c.store}, first.Name))
+}
+
+// A rekey reads an object, and writes it again after any delay.
+func TestManifestThatARekeyWritesAgainIsNoBackup(t *testing.T) {
+	c := startChainTest(t)
+	ctx, direct := t.Context(), backup.CreateOptions{Store: c.store}
+	pruned, kept, deleted := c.requireBackup(direct), c.requireBackup(direct), c.requireBackup(direct)
+	require.NoError(t, backup.Delete(ctx, c.store, deleted.Name))
+	_, err := c.pruneLater(c.store, 2*time.Hour)
+	require.NoError(t, err)
+	for _, manifest := range []*backup.Manifest{pruned, deleted} {
+		require.NoError(t, c.store.Write(ctx, export.ManifestPrefix+manifest.Name, wire.Marshal(manifest.Manifest)))
+	}
+	backups, incomplete, err := backup.ListBackups(ctx, c.store)
+	require.NoError(t, err)
+	require.Len(t, backups, 1)
+	require.Equal(t, []string{pruned.Name, deleted.Name}, incomplete)
+	newest, err := backup.ReadManifest(ctx, c.store, "")
+	require.NoError(t, err)
+	require.Equal(t, kept.Name, newest.Name)
+
+	now := time.Unix(0, c.GetUnixNanos())
+	for _, test := range []struct {
+		delay               time.Duration
+		expectedNames       []string
+		expectedMarkerCount int
+	}{{time.Hour, incomplete, 2}, {time.Hour, nil, 2}, {8 * 24 * time.Hour, nil, 0}} {
+		deletedNames, err := c.pruneLater(datedBackupStore{c.store, now}, test.delay)
+		require.NoError(t, err)
+		require.Equal(t, test.expectedNames, deletedNames)
+		markers, err := c.store.List(ctx, export.DeletionPrefix)
+		require.NoError(t, err)
+		require.Len(t, markers, test.expectedMarkerCount)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
@@ -18,8 +19,9 @@ const (
 	maxSimulatedChainLength = 4
 	backupPartBytes         = 64 << 10
 
-	counterBackupWriteFailed = "fault.backup_write_failed"
-	counterIncrementalBackup = "outcome.incremental_backup"
+	counterBackupWriteFailed  = "fault.backup_write_failed"
+	counterReplacementSkipped = "outcome.replacement_skipped"
+	counterIncrementalBackup  = "outcome.incremental_backup"
 )
 
 func createBackupStore() *blobstore.Store {
@@ -81,10 +83,41 @@ func (n *nemesis) createLastBackup() (stored *storedBackup) {
 		}
 	}
 	// The restore must not miss what a retention of no length deletes.
-	err := backup.Prune(context.Background(), stored.store, backup.PruneOptions{
-		Now: stored.manifest.GetCutTime(), OnDelete: func(string) {},
-		CheckHistory: func(context.Context, *backup.Manifest, *backup.Manifest) error { return nil }, // The archive may be down.
-	})
-	n.require(err == nil, "prune the backups: %v", err)
+	n.pruneBackups(stored.manifest.GetCutTime())
 	return stored
+}
+
+// pruneBackups returns the names that a retention of no length deletes at now. Only an outage of the archive may fail it.
+func (n *nemesis) pruneBackups(now time.Time) (deletedNames []string) {
+	checkHistory := backup.NewHistoryCheck(n.archive, n.backups.store)
+	var archiveErr error
+	err := backup.Prune(context.Background(), n.backups.store, backup.PruneOptions{
+		Now: now, OnDelete: func(name string) { deletedNames = append(deletedNames, name) },
+		OnSkip: func(string, error) { n.counts[counterReplacementSkipped]++ },
+		CheckHistory: func(ctx context.Context, manifest *backup.Manifest) error {
+			archiveErr = checkHistory(ctx, manifest)
+			return archiveErr
+		},
+	})
+	n.require(err == nil || archiveErr != nil && errors.Is(err, archiveErr) && len(deletedNames) == 0, "prune the backups: %v", err)
+	return deletedNames
+}
+
+// createLaterBackup returns nil, or a full backup after stored whose history the restore from stored may discard.
+func (n *nemesis) createLaterBackup(stored *storedBackup) *backup.Manifest {
+	if n.backups == nil || stored.store != n.backups.store || n.seed/restoreSeedInterval%4 != 3 {
+		return nil
+	}
+	later, _ := n.operator.retryBackup(stored.store, backup.CreateOptions{IsFull: true}, 1)
+	return later.manifest
+}
+
+// verifyPruneAfterRestore writes no record of the restore, so only the archive shows whether later replaces stored.
+func (n *nemesis) verifyPruneAfterRestore(stored *storedBackup, later *backup.Manifest) {
+	isDiscarded := slices.ContainsFunc(stored.report.Partitions, func(kept *backup.PartitionReport) bool {
+		return later.GetGroup(group.ID(kept.Partition)).End.Index > kept.LogIndex
+	})
+	deletedNames := n.pruneBackups(later.GetCutTime().Add(time.Second))
+	n.require(!isDiscarded || !slices.Contains(deletedNames, stored.manifest.Name),
+		"prune has deleted backup %s for %s, whose history the restore has discarded", stored.manifest.Name, later.Name)
 }

@@ -87,6 +87,8 @@ type storedBackup struct {
 	store              *blobstore.Store
 	manifest           *backup.Manifest
 	startTime, endTime time.Duration
+	// report is that of the last restore from it.
+	report *backup.Report
 }
 
 // createBackup injects faults between the steps of the first faultyAttemptCount attempts.
@@ -125,6 +127,7 @@ func (n *nemesis) restoreAllDisks() {
 	stored := n.createLastBackup()
 	n.payBeforeLoss()
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
+	later := n.createLaterBackup(stored)
 	original := n.loseAndRestoreCluster(stored)
 	if n.hasProcedures && n.drawChance(0.8) {
 		n.counts[counterSecondRestore]++
@@ -133,6 +136,8 @@ func (n *nemesis) restoreAllDisks() {
 		} else {
 			n.restoreAgain(original, stored)
 		}
+	} else if later != nil {
+		n.verifyPruneAfterRestore(stored, later)
 	}
 	n.runFor(n.drawDuration(maxFaultDuration))
 	n.injectFaultsFor(faultPeriod / 2)
@@ -171,6 +176,7 @@ func (n *nemesis) loseAndRestoreCluster(stored *storedBackup) *originalCluster {
 	n.operator.decideBeforeLoss()
 	prepared := n.operator.endClusterAndFence(stored)
 	original, report := n.saveOriginalCluster(), prepared.cut.Report
+	stored.report = report
 	record := rollback{firstBackupTime: stored.startTime, lastBackupTime: stored.endTime, restoreTime: n.GetElapsed()}
 	if record.keepsOutputs = len(report.HoldCauses) == 0; prepared.rollsForward {
 		record.lastBackupTime = record.restoreTime
