@@ -14,9 +14,10 @@ type Handler struct {
 	compiled guest.Handler
 	// effectName is set for a callback and for a lost-payment handler.
 	effectName string
-	// effectEntityType is set for a callback, and appliedUpdate by UpdateWhenApplied.
+	// effectEntityType is set for a callback.
 	effectEntityType string
-	appliedUpdate    *RowUpdate
+	// bindUpdate is set by UpdateWhenApplied. As a function, it keeps its code out of the modules without an update.
+	bindUpdate func(*guest.Program, Handler) (guest.Handler, error)
 	// settlement is set by OnUpdate.
 	settlement Settlement
 	// expiry is set for an expiry handler.
@@ -112,7 +113,10 @@ type EntityDeclaration struct {
 }
 
 // RowDeclaration is the result of [Table.Declare] or [Record.Declare].
-type RowDeclaration struct{ entityType, table, keyTemplate string }
+type RowDeclaration struct {
+	entityType, table, keyTemplate string
+	source                         rowSource
+}
 
 // compile leaves the templates unchecked: the build and sdktest check them, outside the Wasm binary.
 func (d EntityDeclaration) compile() (guest.EntityDeclaration, error) {

@@ -94,7 +94,7 @@ func NewJob[Row, Request any](
 
 func (j *jobBinding) declare(name string, table *binding, indexName string, visitType, controlType reflect.Type, others []EntityDeclaration) {
 	j.declared = guest.Job{Name: name, EntityType: table.entityType, Table: table.compiled.Name, Index: indexName}
-	home := EntityDeclaration{entityType: table.entityType, idTemplate: "{entity_id}", rows: []RowDeclaration{{table.entityType, table.compiled.Name, "{key}"}}}
+	home := EntityDeclaration{entityType: table.entityType, idTemplate: "{entity_id}", rows: []RowDeclaration{{entityType: table.entityType, table: table.compiled.Name, keyTemplate: "{key}"}}}
 	j.visit.compiled = guest.Handler{Name: name, Kind: guest.KindCommand, HiddenFromClients: true}
 	j.visit.err = j.visit.setSignature(visitType, reflect.TypeFor[Empty](), append([]EntityDeclaration{home}, others...))
 	guest.DefineStruct(j.visit.compiled.Request, "", "")

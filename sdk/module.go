@@ -167,8 +167,9 @@ func (b *programBuilder) addHandler(handler Handler) error {
 			return errors.New(`entity type "` + entity.EntityType + `" is missing from Module.EntityTypes`)
 		}
 	}
-	if handler.appliedUpdate != nil {
-		if err := b.bindUpdate(&handler); err != nil {
+	if handler.bindUpdate != nil {
+		var err error
+		if handler.compiled, err = handler.bindUpdate(&b.program, handler); err != nil {
 			return err
 		}
 	}

@@ -34,7 +34,7 @@ func NewTable[Row any](entityType *EntityType, name string) *Table[Row] {
 
 // Declare names a row that a handler reads, for [EntityType.Declare] or a [RowUpdate].
 func (t *Table[Row]) Declare(keyTemplate string) RowDeclaration {
-	return RowDeclaration{t.entityType, t.compiled.Name, keyTemplate}
+	return RowDeclaration{t.entityType, t.compiled.Name, keyTemplate, t}
 }
 
 // Get returns a row, or the zero Row and false. It sees the handler's own writes.
@@ -98,7 +98,7 @@ func NewRecord[Row any](entityType *EntityType, name string) *Record[Row] {
 
 // Declare states that a handler reads the record, for [EntityType.Declare] or a [RowUpdate].
 func (r *Record[Row]) Declare() RowDeclaration {
-	return RowDeclaration{r.entityType, r.compiled.Name, ""}
+	return RowDeclaration{r.entityType, r.compiled.Name, "", r}
 }
 
 // Get returns the entity's row, or the zero Row and false. It sees the handler's own writes.

@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/sdk/rowindex"
 )
 
 var (
@@ -172,10 +173,14 @@ func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFail
 
 // runDeclaredUpdate reports whether target has an update that applies, and then sets the outcome of leaf.
 func (c *callbackRunner) runDeclaredUpdate(leaf *auditlog.LeafInput, target *callbackTarget) bool {
-	if target.update == nil || version.CallbacksAlwaysRun.AppliesAt(c.metadata.Version) {
+	if target.update == nil || !replacesCallback(target.update, c.metadata.Version) {
 		return false
 	}
-	outcome, writtenBytes := c.scratch.callback.update.runUpdate(c.store, target.update, leaf.Intent)
+	var checkedIndexes []*rowindex.Index
+	if version.DefiningUpdates.AppliesAt(c.metadata.Version) {
+		checkedIndexes = target.version.ListIndexes()
+	}
+	outcome, writtenBytes := c.scratch.callback.update.runUpdate(c.store, target.update, checkedIndexes, leaf.Intent)
 	if outcome == nil {
 		return false
 	}
@@ -222,7 +227,7 @@ type callbackTarget struct {
 	// handler is nil if the effect has no callback. The other fields are then unset.
 	handler *schema.Handler
 	version *modules.Version
-	// update, if not nil, names the rows that handler reads. Under protocol 4, it may replace handler.
+	// update, if not nil, names the rows that handler reads. See replacesCallback.
 	update *schema.AppliedUpdate
 	// fallbackErr says why version, which is not the active one, may not run.
 	fallbackErr error

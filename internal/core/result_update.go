@@ -1,7 +1,7 @@
 package core
 
-// Under protocol 4, a module's declared update replaces the run of its callback wherever it applies, and the callback keeps
-// every case that the update declines. Only that run could show that both do the same, so later protocols always make it.
+// A module's declared update replaces the run of its callback wherever it applies, and the callback keeps every case
+// that the update declines. That saves a run in the sandbox on each replica for nearly every result.
 
 import (
 	"strings"
@@ -12,6 +12,8 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/sdk/rowindex"
 	"github.com/nivara-health/quorate/sdk/rowupdate"
 )
 
@@ -21,8 +23,15 @@ type updateRun struct {
 	rows   [rowupdate.MaxRowCount][]byte
 	writes [rowupdate.MaxRowCount]corepb.Row
 	// buffer holds the keys and values of writes.
-	buffer  []byte
-	outcome corepb.Outcome
+	buffer    []byte
+	outcome   corepb.Outcome
+	indexKeys rowindex.Keys
+}
+
+// replacesCallback is false from protocol 5 if the callback has its own code for the results that update accepts: only
+// its run shows what that code does. Today's SDK compiles the update into the callback, so that the two cannot differ.
+func replacesCallback(update *schema.AppliedUpdate, protocolVersion uint32) bool {
+	return !version.CallbacksAlwaysRun.AppliesAt(protocolVersion) || update.IsInCallback && version.DefiningUpdates.AppliesAt(protocolVersion)
 }
 
 func appendUpdatedRowKey(buffer []byte, update *schema.AppliedUpdate, rowIndex int, intent *wire.Intent) []byte {
@@ -30,7 +39,8 @@ func appendUpdatedRowKey(buffer []byte, update *schema.AppliedUpdate, rowIndex i
 }
 
 // runUpdate changes nothing. It returns nil unless update applies to intent, and otherwise the writes and their size.
-func (r *updateRun) runUpdate(store *state.Store, update *schema.AppliedUpdate, intent *wire.Intent) (_ *corepb.Outcome, writtenBytes int) {
+// It also returns nil if one of indexes could not hold a written row. The callback then fails, as any handler would.
+func (r *updateRun) runUpdate(store *state.Store, update *schema.AppliedUpdate, indexes []*rowindex.Index, intent *wire.Intent) (_ *corepb.Outcome, writtenBytes int) {
 	entityID, hasType := strings.CutPrefix(intent.Entity, update.EntityType)
 	if intent.Outcome != wire.EffectOutcome_EFFECT_OUTCOME_APPLIED || !hasType || !strings.HasPrefix(entityID, ":") {
 		return nil, 0
@@ -55,9 +65,24 @@ func (r *updateRun) runUpdate(store *state.Store, update *schema.AppliedUpdate, 
 			start := len(r.buffer)
 			r.buffer = update.AppendRow(append(r.buffer, state.RowFormat), index, row, &r.values)
 			r.writes[index].Value = r.buffer[start:]
+			if !r.hasValidIndexKeys(indexes, update.EntityType, update.GetTable(index), r.buffer[start+1:]) {
+				return nil, 0
+			}
 			r.outcome.Writes = append(r.outcome.Writes, &r.writes[index])
 		}
 	}
 	r.outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED
 	return &r.outcome, len(r.buffer)
+}
+
+func (r *updateRun) hasValidIndexKeys(indexes []*rowindex.Index, entityType, table string, row []byte) bool {
+	for _, index := range indexes {
+		if index.Table != table || index.EntityType != entityType {
+			continue
+		}
+		if _, err := index.ListKeys(&r.indexKeys, row); err != nil {
+			return false
+		}
+	}
+	return true
 }

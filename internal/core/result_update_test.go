@@ -2,16 +2,16 @@ package core
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/contract/execution"
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/contract/wire"
-	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/core/runner"
+	"github.com/nivara-health/quorate/internal/library/schema/schematest"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
 
@@ -23,32 +23,24 @@ const (
 	closedTotal  = "\x08\x01\x10\x01"
 )
 
-// newUpdatingArtifact declares an update that, unlike the callback, changes row "total". The rows thus show which one ran.
-func newUpdatingArtifact(t *testing.T, assignment string) *wire.Artifact {
-	artifact, manifest := coretest.NewArtifact(assignment), &wire.Manifest{}
-	require.NoError(t, manifest.UnmarshalVT(artifact.Manifest))
+// deployUpdate declares an update that, unlike the callback, changes row "total". The rows thus show which one ran.
+func (c *testCluster) deployUpdate(assignment string, changes ...func(*wire.Manifest)) {
+	c.deployChanged(assignment, 2, func(manifest *wire.Manifest) {
+		addUpdate(manifest, assignment)
+		for _, change := range changes {
+			change(manifest)
+		}
+	})
+}
+
+func addUpdate(manifest *wire.Manifest, assignment string) {
 	manifest.EntityTypes[0].Effects = []string{manifest.Effects[0].Name}
 	manifest.EntityTypes[0].Tables[0].Row = []*wire.Field{
 		{Number: 1, Name: "count", Kind: wire.FieldKind_FIELD_KIND_UINT, BitSize: 8}, {Number: 2, Name: "is_closed", Kind: wire.FieldKind_FIELD_KIND_BOOL},
 	}
 	manifest.Effects[0].AppliedUpdate = &wire.RowUpdate{
 		Rows:       []*wire.RowDeclaration{{Table: "rows", KeyTemplate: "total"}},
-		Conditions: []string{"rows.is_closed == false"}, Assignments: []string{assignment},
-	}
-	artifact.Manifest = wire.Marshal(manifest)
-	return artifact
-}
-
-func (c *testCluster) deployUpdate(t *testing.T, assignment string) {
-	artifact := newUpdatingArtifact(t, assignment)
-	codeHash := execution.ComputeCodeHash(artifact)
-	stage := &wire.StageModule{CompressedArtifact: execution.CompressArtifact(artifact), CodeHash: codeHash[:]}
-	activation := &wire.ActivateModule{CodeHash: codeHash[:], ControlEpoch: 1, ControlIndex: 2}
-	for _, id := range c.placement.NamedGroups {
-		for _, result := range c.applyItems(id, &corepb.Item{Operation: &corepb.Item_StageModule{StageModule: stage}},
-			&corepb.Item{Operation: &corepb.Item_ActivateModule{ActivateModule: activation}}) {
-			require.Zero(t, result)
-		}
+		Conditions: []string{"rows.is_closed == false"}, Assignments: []string{assignment}, IsInCallback: true,
 	}
 }
 
@@ -60,18 +52,20 @@ func TestDeclaredUpdateReplacesTheCallbackOnlyWhereItApplies(t *testing.T) {
 		// expected has the rows "total", "applied" and "declined".
 		expected string
 	}{
-		"ordinary":          {version.Fourth, "rows.count += 1", totalOfOne, outcomeApplied, totalOfTwo + " - -"},
-		"declined":          {version.Fourth, "rows.count += 1", totalOfOne, outcomeDeclined, totalOfOne + " - 1"},
-		"false condition":   {version.Fourth, "rows.count += 1", closedTotal, outcomeApplied, closedTotal + " 1 -"},
-		"missing row":       {version.Fourth, "rows.count += 1", "", outcomeApplied, "- 1 -"},
-		"overflow":          {version.Fourth, "rows.count += 255", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
-		"staged by release": {version.Fourth, "rows.unknown += 1", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
-		"protocol 5":        {version.Fifth, "rows.count += 1", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
-		"protocol 3":        {version.Third, "rows.count += 1", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
+		"ordinary":            {version.Fourth, "rows.count += 1", totalOfOne, outcomeApplied, totalOfTwo + " - -"},
+		"declined":            {version.Fourth, "rows.count += 1", totalOfOne, outcomeDeclined, totalOfOne + " - 1"},
+		"false condition":     {version.Fourth, "rows.count += 1", closedTotal, outcomeApplied, closedTotal + " 1 -"},
+		"missing row":         {version.Fourth, "rows.count += 1", "", outcomeApplied, "- 1 -"},
+		"overflow":            {version.Fourth, "rows.count += 255", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
+		"staged by release":   {version.Fourth, "rows.unknown += 1", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
+		"protocol 6":          {version.Sixth, "rows.count += 1", totalOfOne, outcomeApplied, totalOfTwo + " - -"},
+		"protocol 6 declined": {version.Sixth, "rows.count += 1", totalOfOne, outcomeDeclined, totalOfOne + " - 1"},
+		"protocol 5":          {version.Fifth, "rows.count += 1", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
+		"protocol 3":          {version.Third, "rows.count += 1", totalOfOne, outcomeApplied, totalOfOne + " 1 -"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestClusterAtVersion(t, test.protocolVersion, 0)
-			c.deployUpdate(t, test.assignment)
+			c.deployUpdate(test.assignment)
 			if c.run("emit:a/1:claim", "a/1"); test.total != "" {
 				c.run("put:a/1:total:"+test.total, "a/1")
 			}
@@ -82,9 +76,36 @@ func TestDeclaredUpdateReplacesTheCallbackOnlyWhereItApplies(t *testing.T) {
 	}
 }
 
+func TestCallbackOfAnEarlierSDKRunsInsteadOfItsUpdate(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.deployUpdate("rows.count += 1", func(manifest *wire.Manifest) { manifest.Effects[0].AppliedUpdate.IsInCallback = false })
+	c.run("emit:a/1:claim put:a/1:total:"+totalOfOne, "a/1")
+	c.settleAll()
+	require.Equal(t, totalOfOne+" 1", c.run("get:a/1:total get:a/1:applied", "a/1"))
+}
+
+func TestDeclaredUpdateWritesNoRowThatAnIndexCannotHold(t *testing.T) {
+	// Field 3 has a length of 1,090 bytes, in a form that is valid UTF-8 for the script.
+	longName := "\x1a\xc2\x88\x00" + strings.Repeat("n", 1090)
+	for name, expected := range map[string]string{"\x1a\x01n": "-", longName: "1"} {
+		c := newTestCluster(t, 0)
+		c.deployUpdate("rows.is_closed = true", func(manifest *wire.Manifest) {
+			entityType := manifest.EntityTypes[0]
+			entityType.Tables[0].Row = append(entityType.Tables[0].Row, schematest.NewString(3, "name"))
+			manifest.Indexes = []*wire.TableIndex{{
+				Name: "closed", EntityType: entityType.Name, Table: "rows", KeyFields: []string{"name"},
+				Filters: []*wire.IndexFilter{{Field: "is_closed", Values: [][]byte{[]byte("1\x00")}}},
+			}}
+		})
+		c.run("emit:a/1:claim put:a/1:total:"+name, "a/1")
+		c.settleAll()
+		require.Equal(t, expected, c.run("get:a/1:applied", "a/1"), "runs of the callback")
+	}
+}
+
 func TestDeclaredUpdateWaitsForTheLockAndReadsItsWrites(t *testing.T) {
-	c := newTestClusterAtVersion(t, version.Fourth, 0, 1)
-	c.deployUpdate(t, "rows.count += 1")
+	c := newTestCluster(t, 0, 1)
+	c.deployUpdate("rows.count += 1")
 	c.run("emit:a/1:claim put:a/1:total:"+totalOfOne, "a/1")
 	c.submit(c.newCommand("put:a/1:total:"+totalOfTwo, "a/1", "b/1"))
 	c.settleAll()
@@ -94,9 +115,9 @@ func TestDeclaredUpdateWaitsForTheLockAndReadsItsWrites(t *testing.T) {
 }
 
 func TestDeclaredUpdateIsThatOfTheVersionWhoseCallbackWouldRun(t *testing.T) {
-	c := newTestClusterAtVersion(t, version.Fourth, 0)
+	c := newTestCluster(t, 0)
 	c.run("emit:a/1:before put:a/1:total:"+totalOfOne, "a/1")
-	c.deployUpdate(t, "rows.count += 1")
+	c.deployUpdate("rows.count += 1")
 	c.run("emit:a/1:during", "a/1")
 	activeCodeHash := c.listIntents(0, true)[1].CodeHash
 	leaves := c.settleAll()
@@ -113,8 +134,8 @@ func TestCandidateIsComparedOnAResultThatAnUpdateCommits(t *testing.T) {
 	var roots []string
 	comparisonCount := 0
 	for _, hasCandidate := range []bool{false, true} {
-		c := newTestClusterAtVersion(t, version.Fourth, 0)
-		c.deployUpdate(t, "rows.count += 1")
+		c := newTestCluster(t, 0)
+		c.deployUpdate("rows.count += 1")
 		c.run("emit:a/1:claim put:a/1:total:"+totalOfOne, "a/1")
 		if hasCandidate {
 			require.NoError(t, c.partitions[0].runner.SetCandidate(coretest.NewArtifact("v3"), func(*runner.Comparison) { comparisonCount++ }))
@@ -145,8 +166,8 @@ func (readOnlyStore) Set(_, _ []byte) {}
 func (readOnlyStore) Delete([]byte)   {}
 
 func TestOrdinaryResultAllocatesNothing(t *testing.T) {
-	c := newTestClusterAtVersion(t, version.Fourth, 0)
-	c.deployUpdate(t, "rows.count += 1")
+	c := newTestCluster(t, 0)
+	c.deployUpdate("rows.count += 1")
 	for index := range wire.MaxBatchResultCount {
 		c.run(fmt.Sprintf("emit:a/1:%d put:a/1:total:%s", index, totalOfOne), "a/1")
 	}

@@ -1,15 +1,14 @@
-// Package rowupdate compiles and evaluates an sdk.RowUpdate. The runtime and package sdktest share it, so that
-// they cannot differ. Modules do not import it.
+// Package rowupdate compiles and evaluates an sdk.RowUpdate. The runtime and the modules share it, so that
+// they cannot differ. Like the rest of a module's SDK, it does without package fmt, which would enlarge every module.
 //
 // An update never fails. Wherever its result could differ from that of Go code over the decoded rows, as for an
-// overflow or a missing row, it does not apply, and the callback runs. Replays depend on those cases, so they
+// overflow or a missing row, it does not apply, and the callback's function runs. Replays depend on those cases, so they
 // change only with a protocol version.
 package rowupdate
 
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -109,10 +108,14 @@ const (
 	operatorSubtract
 )
 
-var (
-	conditionOperators  = map[string]operator{"==": operatorEqual, "!=": operatorNotEqual}
-	assignmentOperators = map[string]operator{"=": operatorSet, "+=": operatorAdd, "-=": operatorSubtract}
-)
+// parseOperator reports whether text is an operator of an assignment, or else of a condition.
+func parseOperator(text string, isAssignment bool) (_ operator, isKnown bool) {
+	index := slices.Index([]string{operatorEqual: "==", operatorNotEqual: "!=", operatorSet: "=", operatorAdd: "+=", operatorSubtract: "-="}, text)
+	return operator(index), index >= 0 && (operator(index) >= operatorSet) == isAssignment
+}
+
+// quoteText shortens text to MaxTextBytes.
+func quoteText(text string) string { return strconv.Quote(text[:min(len(text), MaxTextBytes)]) }
 
 type statement struct {
 	operator              operator
@@ -124,10 +127,10 @@ type statement struct {
 // Compile validates declaration. An error quotes the faulty statement or template.
 func Compile(declaration *Declaration) (*Update, error) {
 	if rowCount := len(declaration.Rows); rowCount == 0 || rowCount > MaxRowCount {
-		return nil, fmt.Errorf("the update has %d rows, expected 1 to %d", rowCount, MaxRowCount)
+		return nil, errors.New("the update has " + strconv.Itoa(rowCount) + " rows, expected 1 to " + strconv.Itoa(MaxRowCount))
 	}
 	if count := len(declaration.Conditions) + len(declaration.Assignments); count > MaxStatementCount {
-		return nil, fmt.Errorf("the update has %d conditions and assignments, expected at most %d", count, MaxStatementCount)
+		return nil, errors.New("the update has " + strconv.Itoa(count) + " conditions and assignments, expected at most " + strconv.Itoa(MaxStatementCount))
 	}
 	if len(declaration.Assignments) == 0 {
 		return nil, errors.New("the update has no assignment")
@@ -135,17 +138,17 @@ func Compile(declaration *Declaration) (*Update, error) {
 	c := compiler{declaration, &Update{payload: source{name: payloadName}}}
 	for _, row := range declaration.Rows {
 		if err := c.addRow(row); err != nil {
-			return nil, fmt.Errorf("row of table %.64q: %w", row.Table, err)
+			return nil, errors.New("row of table " + quoteText(row.Table) + ": " + err.Error())
 		}
 	}
 	for _, text := range declaration.Conditions {
-		if err := c.addStatement(text, conditionOperators, "== or !="); err != nil {
-			return nil, fmt.Errorf("condition %.256q: %w", text, err)
+		if err := c.addStatement(text, false, "== or !="); err != nil {
+			return nil, errors.New("condition " + quoteText(text) + ": " + err.Error())
 		}
 	}
 	for _, text := range declaration.Assignments {
-		if err := c.addStatement(text, assignmentOperators, "=, += or -="); err != nil {
-			return nil, fmt.Errorf("assignment %.256q: %w", text, err)
+		if err := c.addStatement(text, true, "=, += or -="); err != nil {
+			return nil, errors.New("assignment " + quoteText(text) + ": " + err.Error())
 		}
 	}
 	return c.update, nil
@@ -158,14 +161,14 @@ type compiler struct {
 
 func (c compiler) addRow(row Row) error {
 	if existing, _ := c.findSource(row.Table); existing != nil {
-		return fmt.Errorf("the name is %q or that of an earlier row, so an operand could not select it", payloadName)
+		return errors.New("the name is " + quoteText(payloadName) + " or that of an earlier row, so an operand could not select it")
 	}
 	if row.IsRecord && row.KeyTemplate != "" {
 		return errors.New("a record has no key")
 	}
 	key, err := compileKey(row.KeyTemplate, c.declaration.Payload)
 	if err != nil {
-		return fmt.Errorf("key template %.256q: %w", row.KeyTemplate, err)
+		return errors.New("key template " + quoteText(row.KeyTemplate) + ": " + err.Error())
 	}
 	c.update.rows = append(c.update.rows, source{name: row.Table, key: key})
 	return nil
@@ -173,7 +176,7 @@ func (c compiler) addRow(row Row) error {
 
 func compileKey(template string, payload []Field) (segments []keySegment, err error) {
 	if len(template) > MaxTextBytes || strings.Count(template, "{") > MaxKeyFieldCount {
-		return nil, fmt.Errorf("expected at most %d bytes and %d placeholders", MaxTextBytes, MaxKeyFieldCount)
+		return nil, errors.New("expected at most " + strconv.Itoa(MaxTextBytes) + " bytes and " + strconv.Itoa(MaxKeyFieldCount) + " placeholders")
 	}
 	for template != "" {
 		literal, afterBrace, isOpened := strings.Cut(template, "{")
@@ -186,7 +189,7 @@ func compileKey(template string, payload []Field) (segments []keySegment, err er
 			placeholder, segment.hasLengthPrefix = strings.CutPrefix(placeholder, "#")
 			field := findField(payload, placeholder)
 			if field.Kind != KindString {
-				return nil, fmt.Errorf("%q is not a top-level string field of the payload", placeholder)
+				return nil, errors.New(quoteText(placeholder) + " is not a top-level string field of the payload")
 			}
 			segment.fieldNumber = field.Number
 		}
@@ -216,21 +219,21 @@ func (c compiler) findSource(name string) (*source, []Field) {
 	return nil, nil
 }
 
-func (c compiler) addStatement(text string, operators map[string]operator, operatorNames string) error {
+func (c compiler) addStatement(text string, isAssignment bool, operatorNames string) error {
 	words := strings.Fields(text)
 	if len(text) > MaxTextBytes || len(words) != 3 {
-		return fmt.Errorf("expected a field, an operator and an operand with spaces between them, in at most %d bytes", MaxTextBytes)
+		return errors.New("expected a field, an operator and an operand with spaces between them, in at most " + strconv.Itoa(MaxTextBytes) + " bytes")
 	}
-	selected, isKnown := operators[words[1]]
+	selected, isKnown := parseOperator(words[1], isAssignment)
 	if !isKnown {
-		return fmt.Errorf("the operator is %q, expected %s", words[1], operatorNames)
+		return errors.New("the operator is " + quoteText(words[1]) + ", expected " + operatorNames)
 	}
 	left, err := c.addVariable(words[0], selected >= operatorSet)
 	if err != nil {
 		return err
 	}
 	if left.Kind == KindBool && selected >= operatorAdd {
-		return fmt.Errorf("%s is a bool, expected an integer", words[0])
+		return errors.New(words[0] + " is a bool, expected an integer")
 	}
 	compiled := statement{operator: selected, leftIndex: left.valueIndex}
 	compiled.minimum, compiled.maximum = left.getRange()
@@ -260,13 +263,13 @@ func parseConstant(text string, left Field) (int64, error) {
 	if left.Kind == KindBool {
 		index := slices.Index([]string{"false", "true"}, text)
 		if index < 0 {
-			return 0, fmt.Errorf("%q is not true, false or a field", text)
+			return 0, errors.New(quoteText(text) + " is not true, false or a field")
 		}
 		return int64(index), nil
 	}
 	constant, err := strconv.ParseInt(text, 10, 64)
 	if minimum, maximum := left.getRange(); err != nil || constant < minimum || constant > maximum {
-		return 0, fmt.Errorf("%q is not a field or an integer from %d to %d", text, minimum, maximum)
+		return 0, errors.New(quoteText(text) + " is not a field or an integer from " + strconv.FormatInt(minimum, 10) + " to " + strconv.FormatInt(maximum, 10))
 	}
 	return constant, nil
 }
@@ -276,11 +279,11 @@ func (c compiler) addVariable(text string, isAssigned bool) (variable, error) {
 	dotIndex := strings.LastIndexByte(text, '.')
 	owner, fields := c.findSource(text[:max(dotIndex, 0)])
 	if owner == nil {
-		return variable{}, fmt.Errorf("%q does not begin with %q or the table of a declared row, and a dot", text, payloadName)
+		return variable{}, errors.New(quoteText(text) + " does not begin with " + quoteText(payloadName) + " or the table of a declared row, and a dot")
 	}
 	field := findField(fields, text[dotIndex+1:])
 	if field.Kind != KindBool && field.Kind != KindInt && field.Kind != KindUint {
-		return variable{}, fmt.Errorf("%q is not a top-level integer or bool field", text)
+		return variable{}, errors.New(quoteText(text) + " is not a top-level integer or bool field")
 	}
 	if isAssigned && owner == &c.update.payload {
 		return variable{}, errors.New("the payload is read-only")

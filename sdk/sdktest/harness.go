@@ -21,15 +21,12 @@ import (
 	"github.com/nivara-health/quorate/sdk/internal/guest"
 	"github.com/nivara-health/quorate/sdk/limits"
 	"github.com/nivara-health/quorate/sdk/rowindex"
-	"github.com/nivara-health/quorate/sdk/rowupdate"
 )
 
 // Harness holds the state of one module. It is not safe for concurrent use.
 type Harness struct {
 	t       testing.TB
 	program *guest.Program
-	// updates is indexed by effect.
-	updates map[string]*rowupdate.Update
 	indexes []*rowindex.Index
 	now     time.Time
 	// caller is never nil, and never modified.
@@ -71,9 +68,6 @@ func (h *Harness) Deploy(module *sdk.Module) {
 	program, err := module.Compile()
 	if err != nil {
 		h.t.Fatalf("sdktest: %v", err)
-	}
-	if h.updates, err = compileUpdates(program); err != nil {
-		h.t.Fatalf("sdktest: module %q: %v", program.Name, err)
 	}
 	if h.indexes, err = compileIndexes(program); err != nil {
 		h.t.Fatalf("sdktest: module %q: %v", program.Name, err)

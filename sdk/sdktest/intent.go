@@ -39,7 +39,6 @@ func GetPayload[Payload any](h *Harness, intent Intent) (payload Payload) {
 }
 
 // Apply delivers the result that the gateway applied intent. If the callback returns an error, the intent stays pending.
-// It fails the test if the callback differs from an sdk.RowUpdate that applies.
 func (h *Harness) Apply(intent Intent) error {
 	h.t.Helper()
 	return h.DeliverAnswer(intent, Answer{Applied: true, Body: []byte(`{"status":"applied"}`)})
@@ -93,11 +92,6 @@ func (h *Harness) runCallback(intent Intent, answer Answer, status, previous sdk
 		}
 		declared := declarations{entities: []string{intent.EntityType + ":" + intent.EntityID}}
 		host, _, err := h.runTransaction(callback, intent.caller, declared, plan.Append(nil, unsafe.Pointer(&request)))
-		if updatedRows := h.evaluateUpdate(intent); answer.Applied && updatedRows != nil {
-			if difference := host.findUpdateDifference(updatedRows, err); difference != "" {
-				h.t.Fatalf("sdktest: callback %q differs from its UpdateWhenApplied for intent %q: the callback %s", callback.Name, intent.Key, difference)
-			}
-		}
 		if err != nil {
 			return err
 		}

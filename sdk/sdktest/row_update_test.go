@@ -2,6 +2,8 @@ package sdktest
 
 import (
 	"fmt"
+	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,14 +13,18 @@ import (
 
 type tally struct {
 	sdk.UnknownFields
-	Count int64 `quorate:"1,count"`
+	Count int64  `quorate:"1,count"`
+	Label string `quorate:"2,label"`
 }
 
 var (
 	tallyEntity = sdk.NewEntityType("tally")
 	tallies     = sdk.NewTable[tally](tallyEntity, "tallies")
 	notices     = sdk.NewEffect[document](tallyEntity, "notice", "post")
-	countNotice = sdk.RowUpdate{Rows: []sdk.RowDeclaration{tallies.Declare("{text}")}, Assignments: []string{"tallies.count += 1"}}
+	countNotice = sdk.RowUpdate{
+		Rows:       []sdk.RowDeclaration{tallies.Declare("{text}")},
+		Conditions: []string{"tallies.count != 13"}, Assignments: []string{"tallies.count += 1"},
+	}
 )
 
 // fatalRecorder turns Fatalf into a panic with its message.
@@ -39,36 +45,37 @@ func newTallyModule(handler sdk.Handler) *sdk.Module {
 	return &sdk.Module{Name: "test", EntityTypes: []*sdk.EntityType{tallyEntity}, Handlers: []sdk.Handler{handler}}
 }
 
-func TestCallbackMustEqualItsUpdateWhereverThatApplies(t *testing.T) {
-	addOne := func(ctx *sdk.Context) { tallies.Put(ctx, "a", "stored", tally{Count: 8}) }
+func TestFunctionReceivesOnlyTheResultsThatItsUpdateDeclines(t *testing.T) {
+	const functionCount = -1
 	for name, test := range map[string]struct {
-		rowKey    string
-		isApplied bool
-		callback  func(*sdk.Context)
-		expected  string
+		rowKey                     string
+		isApplied                  bool
+		storedCount, expectedCount int64
 	}{
-		"equal":       {"stored", true, addOne, ""},
-		"declined":    {"stored", false, func(*sdk.Context) {}, ""},
-		"missing row": {"missing", true, func(*sdk.Context) {}, ""},
-		"no write":    {"stored", true, func(*sdk.Context) {}, `leaves row tally:a tallies "stored" as 080e, and the update as 0810`},
-		"other row":   {"stored", true, func(ctx *sdk.Context) { addOne(ctx); tallies.Put(ctx, "a", "other", tally{}) }, `"other"`},
-		"intent":      {"stored", true, func(ctx *sdk.Context) { addOne(ctx); notices.Emit(ctx, "a", "next", document{}) }, "emits an intent"},
-		"failure":     {"stored", true, func(*sdk.Context) { panic("broken") }, "the callback fails"},
+		"accepted":        {"stored", true, 7, 8},
+		"declined intent": {"stored", false, 7, functionCount},
+		"missing row":     {"missing", true, 7, functionCount},
+		"overlong key":    {strings.Repeat("k", sdk.MaxKeyBytes+1), true, 7, functionCount},
+		"false condition": {"stored", true, 13, functionCount},
+		"overflow":        {"stored", true, math.MaxInt64, functionCount},
 	} {
-		message := runForFatal(t, func(t testing.TB) {
-			harness := New(t, newTallyModule(notices.Callback("count", func(ctx *sdk.Context, _ sdk.EffectResult[document]) error {
-				test.callback(ctx)
-				return nil
-			}).UpdateWhenApplied(countNotice)))
-			require.NoError(t, harness.Run(func(ctx *sdk.Context) error {
-				tallies.Put(ctx, "a", "stored", tally{Count: 7})
-				notices.Emit(ctx, "a", "first", document{Text: test.rowKey})
-				return nil
-			}))
-			require.NoError(t, harness.DeliverAnswer(harness.GetPendingIntents()[0], Answer{Applied: test.isApplied}))
-		})
-		require.Equal(t, test.expected == "", message == "", "%s: %s", name, message)
-		require.Contains(t, message, test.expected, name)
+		harness := New(t, newTallyModule(notices.Callback("count", func(ctx *sdk.Context, _ sdk.EffectResult[document]) error {
+			row, _ := tallies.Get(ctx, "a", "stored")
+			require.Equal(t, test.storedCount, row.Count, name)
+			tallies.Put(ctx, "a", "stored", tally{Count: functionCount, Label: row.Label})
+			return nil
+		}).UpdateWhenApplied(countNotice)))
+		require.NoError(t, harness.Run(func(ctx *sdk.Context) error {
+			tallies.Put(ctx, "a", "stored", tally{Count: test.storedCount, Label: "kept"})
+			notices.Emit(ctx, "a", "first", document{Text: test.rowKey})
+			return nil
+		}))
+		require.NoError(t, harness.DeliverAnswer(harness.GetPendingIntents()[0], Answer{Applied: test.isApplied}), name)
+		require.NoError(t, harness.Run(func(ctx *sdk.Context) error {
+			row, _ := tallies.Get(ctx, "a", "stored")
+			require.Equal(t, tally{Count: test.expectedCount, Label: "kept"}, row, name)
+			return nil
+		}))
 	}
 }
 

@@ -96,7 +96,7 @@ func ReverseClaim(ctx *sdk.Context, claim ClaimReference, planPaidCents int64) {
 	providerClaims.Put(ctx, claim.ProviderID, key, row)
 }
 
-// settleOriginalPayout is RecordPayoutResult for an applied payout of revision 0, unless the provider has lost payouts.
+// settleOriginalPayout books an applied payout of revision 0, unless the provider has lost payouts.
 // A reversal or a replacement before the answer changes none of its fields. A reissue has no row in providerClaims.
 var settleOriginalPayout = sdk.RowUpdate{
 	Rows:       []sdk.RowDeclaration{providerClaims.Declare("{#member_id}{#claim_id}"), Providers.Declare()},
@@ -108,7 +108,7 @@ var settleOriginalPayout = sdk.RowUpdate{
 	},
 }
 
-// RecordPayoutResult adds a payout to the settled or the failed total.
+// RecordPayoutResult adds a payout that settleOriginalPayout has not booked to the settled or the failed total.
 func RecordPayoutResult(ctx *sdk.Context, result sdk.EffectResult[Payout]) error {
 	provider, _ := Providers.Get(ctx, result.EntityID)
 	key := result.Payload.formatKey()
@@ -117,7 +117,7 @@ func RecordPayoutResult(ctx *sdk.Context, result sdk.EffectResult[Payout]) error
 		provider.IsReissuePending, row.PayoutCents = false, result.Payload.AmountCents
 	}
 	if result.Applied && result.Payload.Revision == 0 && !provider.hasLostPayouts() {
-		provider.recordSettledPayout(&row.payoutState) // The usual case saves the fuel of a call.
+		provider.recordSettledPayout(&row.payoutState)
 	} else {
 		provider.recordAnswer(ctx, &result, &row)
 	}

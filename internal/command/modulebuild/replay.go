@@ -28,7 +28,6 @@ var errOldSDK = errors.New("the module's SDK is too old to check its tests in th
 
 // BuildAndReplayTests is Build for an author's module. It also runs the module's sdktest tests, repeats each
 // of their invocations in the sandbox, and fails if one behaves differently there. It returns their number.
-// It also fails if a callback differs from its declared update.
 func BuildAndReplayTests(ctx context.Context, directory string) (_ *wire.Artifact, replayedCount int, err error) {
 	artifact, err := Build(ctx, directory)
 	// A test that builds its own module must not run itself again.
@@ -40,9 +39,6 @@ func BuildAndReplayTests(ctx context.Context, directory string) (_ *wire.Artifac
 	replayedCount, err = replayTests(ctx, directory, artifact, loader)
 	if errors.Is(err, errOldSDK) {
 		replayedCount, err = replayTestsWithCurrentSDK(ctx, directory, loader)
-	}
-	if err == nil {
-		err = checkDeclaredUpdates(ctx, directory, artifact, loader)
 	}
 	return artifact, replayedCount, err
 }

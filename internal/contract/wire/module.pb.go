@@ -1053,7 +1053,7 @@ type Effect struct {
 	Callback string `protobuf:"bytes,4,opt,name=callback,proto3" json:"callback,omitempty"`
 	// Name of the hidden command that books a lost payment; empty if there is none.
 	LostPaymentHandler string `protobuf:"bytes,30,opt,name=lost_payment_handler,json=lostPaymentHandler,proto3" json:"lost_payment_handler,omitempty"`
-	// From protocol 4, it replaces the run of callback for an applied intent. Earlier releases keep it as an unknown
+	// It can replace the run of callback for an applied intent. Releases before the fourth keep it as an unknown
 	// field, which they encode last, so it and the following have the greatest numbers.
 	AppliedUpdate *RowUpdate `protobuf:"bytes,40,opt,name=applied_update,json=appliedUpdate,proto3" json:"applied_update,omitempty"`
 	// If these are set, callback receives each status of a payment that finishes later. From protocol 4.
@@ -1151,10 +1151,13 @@ func (x *Effect) GetReturnPeriodNanos() int64 {
 
 // RowUpdate is what a callback does in its ordinary case. Package sdk/rowupdate defines the syntax.
 type RowUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []*RowDeclaration      `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	Conditions    []string               `protobuf:"bytes,2,rep,name=conditions,proto3" json:"conditions,omitempty"`
-	Assignments   []string               `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Rows        []*RowDeclaration      `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Conditions  []string               `protobuf:"bytes,2,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	Assignments []string               `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	// The callback itself begins with this update, and does nothing else if it applies. Without this, the callback has
+	// its own code for that case, and from protocol 5 the update only names the rows to prefetch.
+	IsInCallback  bool `protobuf:"varint,4,opt,name=is_in_callback,json=isInCallback,proto3" json:"is_in_callback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,6 +1211,13 @@ func (x *RowUpdate) GetAssignments() []string {
 		return x.Assignments
 	}
 	return nil
+}
+
+func (x *RowUpdate) GetIsInCallback() bool {
+	if x != nil {
+		return x.IsInCallback
+	}
+	return false
 }
 
 // Field is one numbered field of a request, result, row or payload.
@@ -1745,13 +1755,14 @@ const file_internal_contract_wire_module_proto_rawDesc = "" +
 	"\x14lost_payment_handler\x18\x1e \x01(\tR\x12lostPaymentHandler\x12<\n" +
 	"\x0eapplied_update\x18( \x01(\v2\x15.quorate.v1.RowUpdateR\rappliedUpdate\x12,\n" +
 	"\x12lookup_after_nanos\x182 \x01(\x03R\x10lookupAfterNanos\x12.\n" +
-	"\x13return_period_nanos\x183 \x01(\x03R\x11returnPeriodNanos\"}\n" +
+	"\x13return_period_nanos\x183 \x01(\x03R\x11returnPeriodNanos\"\xa3\x01\n" +
 	"\tRowUpdate\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.quorate.v1.RowDeclarationR\x04rows\x12\x1e\n" +
 	"\n" +
 	"conditions\x18\x02 \x03(\tR\n" +
 	"conditions\x12 \n" +
-	"\vassignments\x18\x03 \x03(\tR\vassignments\"\xf6\x01\n" +
+	"\vassignments\x18\x03 \x03(\tR\vassignments\x12$\n" +
+	"\x0eis_in_callback\x18\x04 \x01(\bR\fisInCallback\"\xf6\x01\n" +
 	"\x05Field\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +

@@ -430,6 +430,7 @@ func (m *RowUpdate) CloneVT() *RowUpdate {
 		return (*RowUpdate)(nil)
 	}
 	r := new(RowUpdate)
+	r.IsInCallback = m.IsInCallback
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*RowDeclaration, len(rhs))
 		for k, v := range rhs {
@@ -1607,6 +1608,16 @@ func (m *RowUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsInCallback {
+		i--
+		if m.IsInCallback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Assignments) > 0 {
 		for iNdEx := len(m.Assignments) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Assignments[iNdEx])
@@ -2482,6 +2493,9 @@ func (m *RowUpdate) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsInCallback {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5254,6 +5268,26 @@ func (m *RowUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Assignments = append(m.Assignments, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInCallback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInCallback = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9073,6 +9107,26 @@ func (m *RowUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Assignments = append(m.Assignments, stringValue)
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInCallback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInCallback = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

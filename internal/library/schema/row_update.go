@@ -16,6 +16,8 @@ import (
 type AppliedUpdate struct {
 	*rowupdate.Update
 	EntityType string
+	// IsInCallback is that of wire.RowUpdate.
+	IsInCallback bool
 }
 
 var updateKinds = map[wire.FieldKind]rowupdate.Kind{
@@ -64,7 +66,7 @@ func (m *Module) compileUpdate(effect *wire.Effect) (*AppliedUpdate, error) {
 		})
 	}
 	update, err := rowupdate.Compile(&declaration)
-	return &AppliedUpdate{update, entityType}, err
+	return &AppliedUpdate{update, entityType, declared.IsInCallback}, err
 }
 
 func listUpdateFields(fields []*wire.Field) (converted []rowupdate.Field) {

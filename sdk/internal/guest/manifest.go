@@ -64,7 +64,7 @@ func (m message) addUpdate(fieldNumber uint64, update *RowUpdate) message {
 	for _, assignment := range update.Assignments {
 		encoded = encoded.addMessage(3, message(assignment))
 	}
-	return m.addMessage(fieldNumber, encoded)
+	return m.addMessage(fieldNumber, encoded.addBool(4, true))
 }
 
 // EncodeManifest returns the program's encoded Manifest.

@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/nivara-health/quorate/sdk/internal/codec"
+	"github.com/nivara-health/quorate/sdk/internal/rawfield"
 )
 
 // Rejection codes that the SDK produces.
@@ -108,7 +109,7 @@ type Effect struct {
 	LookupAfterNanos, ReturnPeriodNanos uint64
 }
 
-// RowUpdate is what a callback does in its ordinary case.
+// RowUpdate is what a callback does before, and usually instead of, its function.
 type RowUpdate struct {
 	Rows                    []RowDeclaration
 	Conditions, Assignments []string
@@ -125,6 +126,22 @@ type CallbackRequest struct {
 	// These are empty unless the payment is tracked.
 	Status         string `quorate:"7,status"`
 	PreviousStatus string `quorate:"8,previous_status"`
+}
+
+// ReadCallbackRequest returns three fields of an encoded CallbackRequest, which they alias.
+func ReadCallbackRequest(encoded []byte) (entityID string, payload []byte, isApplied bool) {
+	for offset := 0; offset < len(encoded); {
+		tag, value, end := rawfield.ReadField(encoded, offset)
+		switch offset = end; tag {
+		case 1<<3 | rawfield.WireBytes:
+			payload = encoded[end-int(value) : end]
+		case 3<<3 | rawfield.WireVarint:
+			isApplied = value != 0
+		case 5<<3 | rawfield.WireBytes:
+			entityID = asString(encoded[end-int(value) : end])
+		}
+	}
+	return entityID, payload, isApplied
 }
 
 // Rejection is an error with a code that clients can act on.
