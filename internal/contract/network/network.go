@@ -19,8 +19,9 @@ const (
 	KindGossip Kind = 5
 	// KindGatewayBudget shares a gateway's rate and concurrency limits among nodes.
 	KindGatewayBudget Kind = 6
-	// KindDelegation carries the gateway calls that a follower makes for its leader.
-	KindDelegation Kind = 7
+	// 7 is reserved. A node of an earlier release sends it to find a follower that makes its gateway calls, and
+	// makes them itself if none answers.
+
 	// KindTimeConfirmation asks, or confirms, that a node's clock has reached the time of a strong read.
 	KindTimeConfirmation Kind = 8
 )

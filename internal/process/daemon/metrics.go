@@ -109,7 +109,6 @@ func (m *metrics) collect(emit emitter) {
 	emit("clock_trusted", "1 if the wall clock may stamp entries.", convertBool(m.GetUnixNanos() != 0))
 	emit("cpu_busy_ratio", "Share of the node's processors that any process uses.", m.GetBusyShare())
 	emit("tick_interval_seconds", "Time between two proposals of the node's leaders; it grows with the load.", m.GetTickInterval().Seconds())
-	emit("gateway_delegate", "Number of the node that makes this node's gateway calls, or 0.", float64(m.GetDelegate()))
 	for peer, roundTrip := range m.ListRoundTrips() {
 		emit("peer_round_trip_seconds", "Estimated round trip to a peer, or 0 below 4 ms. It is absent if all are below.", roundTrip.Seconds(), "peer", peer.String())
 	}

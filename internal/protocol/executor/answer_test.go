@@ -145,19 +145,6 @@ func TestMaintenancePageKeepsTheBacklogPending(t *testing.T) {
 	require.Equal(t, 1000, p.countOutcomes(applied))
 }
 
-func TestDelegatesUnattributedRefusalIsLookedUp(t *testing.T) {
-	f := newDelegationFixture(t, 1, nil)
-	countLookups := f.interceptCall
-	f.interceptCall = func(executor.Call) *executor.Reply {
-		f.interceptCall = countLookups
-		return &executor.Reply{Status: 400, IsUnattributed: true}
-	}
-	f.partition.addIntents(1)
-	f.requireAllApplied()
-	require.Equal(t, []int{1, 1}, []int{f.delegate.callCount, f.lookupCount})
-	require.Equal(t, f.delegate.id, f.leader.dispatcher.GetDelegate())
-}
-
 func TestBulkCallThatMayRepeatAKeyNeedsANewConnection(t *testing.T) {
 	c, p := newLedPartition(t, enableBulk)
 	var needsNewConnection []bool

@@ -133,9 +133,6 @@ func (w *window) transmitCall(d *delivery, call Call) {
 	if sender := w.limiter.bulkSender; sender != nil && sender.addSend(&started, &call, e.now) {
 		return
 	}
-	if w.limiter.bulkSender == nil && e.dispatcher.delegator.addSend(&started, &call) {
-		return
-	}
 	single := started
 	e.dispatcher.config.Client.StartCall(call, func(reply Reply) {
 		result := single.classifyReply(&reply)

@@ -47,10 +47,6 @@ type DispatcherConfig struct {
 	Tracer Tracer
 	// HasArchiveLease, if set, is safe for concurrent use. No leader starts a call while it returns false.
 	HasArchiveLease func() bool
-	// GetBusyShare returns the share of the node's processors that is in use. Without it, no call is delegated.
-	GetBusyShare func() float64
-	// ListFollowers returns the current followers of the partitions that the node leads, in ascending order.
-	ListFollowers func() []group.NodeID
 	// RestartMarker may be nil.
 	RestartMarker *restartmarker.Marker
 }
@@ -64,7 +60,6 @@ type Dispatcher struct {
 	config      DispatcherConfig
 	limiters    []*limiter
 	coordinator *coordinator
-	delegator   *delegator
 	memory      windowMemory
 	// otherGateways are those of the last grant.
 	otherGateways atomic.Pointer[[]string]
@@ -80,15 +75,12 @@ type Dispatcher struct {
 	mayCoordinatorBeNew bool
 	relay               relaySelection
 	drain               drainState
-	// delegates is keyed by the node whose sends each makes.
-	delegates map[group.NodeID]*delegate
 }
 
 // NewDispatcher starts a Dispatcher, which runs until its loop stops.
 func NewDispatcher(configuration DispatcherConfig) *Dispatcher {
 	cluster := configuration.Cluster
 	d := &Dispatcher{config: configuration, coordinator: newCoordinator(configuration.NodeID, cluster, configuration.Loop)}
-	d.delegator, d.delegates = newDelegator(d), map[group.NodeID]*delegate{}
 	for _, peer := range cluster.Nodes {
 		d.coordinators = append(d.coordinators, peer.ID)
 	}
@@ -188,7 +180,6 @@ func (d *Dispatcher) runTick() {
 	for _, target := range d.limiters {
 		target.runTick()
 	}
-	d.delegator.runTick()
 	d.coordinator.updateTargets()
 	d.saveCalls()
 	if !d.awaitingGrant && !d.isReportDue() && d.drain.remainingReportCount == 0 {

@@ -52,8 +52,6 @@ type testCluster struct {
 	isLinkDown func(from, to group.NodeID) bool
 	// getRoundTrip, if set, delays each budget message by half of its result.
 	getRoundTrip func(from, to group.NodeID) time.Duration
-	// listDelegationDelays, if set, returns the delay of each copy of a delegation message.
-	listDelegationDelays func() []time.Duration
 
 	callCount, inFlightCount, peakInFlightCount int
 }
@@ -180,7 +178,6 @@ type testNode struct {
 	unreadCredentialCount uint64
 	sentMessageCount      int
 	callCount             int
-	busyShare             float64
 	isGatewayUnreachable  bool
 	markerRegion          []byte
 	// clusterConfig, unless nil, replaces the cluster's.
@@ -194,8 +191,7 @@ func (n *testNode) startProcess() {
 	n.dispatcher = executor.NewDispatcher(executor.DispatcherConfig{
 		NodeID: n.id, Cluster: cmp.Or(n.clusterConfig, n.cluster.config), Loop: n.NewLoop("budget"), Network: n, Client: n,
 		IsClockTrusted: func() bool { return !n.isClockUntrusted }, Logger: slog.New(slog.DiscardHandler),
-		GetBusyShare: func() float64 { return n.busyShare }, ListFollowers: n.listPeers, GetRoundTrip: n.getRoundTrip,
-		RestartMarker: restartmarker.Open(n.markerRegion, ""),
+		GetRoundTrip: n.getRoundTrip, RestartMarker: restartmarker.Open(n.markerRegion, ""),
 	})
 }
 
@@ -204,15 +200,6 @@ func (n *testNode) getRoundTrip(peer group.NodeID) time.Duration {
 		return 0
 	}
 	return n.cluster.getRoundTrip(n.id, peer)
-}
-
-func (n *testNode) listPeers() (peers []group.NodeID) {
-	for _, peer := range n.cluster.nodes {
-		if peer != n {
-			peers = append(peers, peer.id)
-		}
-	}
-	return peers
 }
 
 func (n *testNode) killProcess() {
@@ -226,11 +213,7 @@ func (n *testNode) killProcess() {
 func (n *testNode) Send(to group.NodeID, _ network.Lane, message network.Message) bool {
 	c, receiver := n.cluster, n.cluster.nodes[to-1]
 	n.sentMessageCount++
-	switch {
-	case to != n.id && c.isLinkDown != nil && c.isLinkDown(n.id, to):
-	case message.Kind == network.KindDelegation:
-		c.deliverDelegation(n.id, receiver, message.Payload)
-	default:
+	if to == n.id || c.isLinkDown == nil || !c.isLinkDown(n.id, to) {
 		c.Schedule(n.getRoundTrip(to)/2+time.Duration(c.GetRandom().Int64N(int64(2*time.Millisecond))), func() { receiver.dispatcher.Receive(n.id, message.Payload) })
 	}
 	return !receiver.isDead

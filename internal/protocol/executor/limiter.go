@@ -24,8 +24,6 @@ const (
 	demandHeadroom = 1.25
 	// concurrencyGrowth does so for the concurrency of a saturated one, beyond an equal share. Idle slots would stay taken if it fell silent.
 	concurrencyGrowth = 2
-	// After maxScarceLeases in a row, the gateway's concurrency counts as the limit on the node's rate.
-	maxScarceLeases = 10
 	// collectionTimeout is how long a consumer, whose loop may be blocked on a disk, keeps permits that it does not collect.
 	collectionTimeout = 3 * reportPeriod
 )
@@ -82,8 +80,6 @@ type limiter struct {
 	evidence   gatewayEvidence
 	throttle   throttle
 	congestion congestionWindow
-	// scarceLeaseCount counts the consecutive leases with no more concurrency than the node had just used.
-	scarceLeaseCount int
 
 	// These describe the current reportPeriod.
 	startedCount, peakInFlightCount int
@@ -184,14 +180,6 @@ func (l *limiter) isOutageLikely() bool {
 	return l.breaker.isOutageLikely()
 }
 
-// permitsDelegation is false for the trial calls of an open breaker, and while concurrency
-// is scarce: a delegated call holds its permit for up to two batchIntervals longer.
-func (l *limiter) permitsDelegation() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return !l.breaker.isOpen() && l.scarceLeaseCount < maxScarceLeases
-}
-
 func (l *limiter) getConcurrency() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -207,9 +195,6 @@ func (l *limiter) setLease(lease share, expiry time.Duration) {
 	defer l.mutex.Unlock()
 	l.refillTokens(l.loop.GetElapsed())
 	l.lease, l.leaseExpiry = lease, expiry
-	if l.scarceLeaseCount++; lease.concurrency > float64(l.lastPeakInFlightCount) {
-		l.scarceLeaseCount = 0
-	}
 	l.distributePermits(nil)
 }
 

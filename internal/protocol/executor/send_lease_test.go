@@ -31,13 +31,9 @@ func TestResumedLeaderSendsNothingWithoutANewConfirmation(t *testing.T) {
 }
 
 func TestEverySendCarriesTheExpiryOfItsLease(t *testing.T) {
-	for name, bulkURL := range map[string]string{"single": "", "delegated": "", "bulk": "bulk"} {
+	for name, bulkURL := range map[string]string{"single": "", "bulk": "bulk"} {
 		t.Run(name, func(t *testing.T) {
 			c, p := newLedPartition(t, func(gateway *config.Gateway) { gateway.LookupURL, gateway.BulkURL = "", bulkURL })
-			if name == "delegated" {
-				c.nodes[0].busyShare = 1
-				require.True(t, c.RunUntil(time.Minute, func() bool { return c.nodes[0].dispatcher.GetDelegate() != 0 }))
-			}
 			expiryUnixNanos := c.GetUnixNanos() + int64(executor.SendLeaseDuration)
 			c.interceptCall = func(call executor.Call) *executor.Reply {
 				require.Equal(t, expiryUnixNanos, call.SendByUnixNanos)

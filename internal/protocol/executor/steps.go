@@ -5,9 +5,6 @@ import "github.com/nivara-health/quorate/internal/library/probe"
 var (
 	stepSent               = probe.NewStep("executor.sent")
 	stepBulkSent           = probe.NewStep("executor.bulk_sent")
-	stepDelegated          = probe.NewStep("executor.delegated")
-	stepDelegationRefused  = probe.NewStep("executor.delegation_refused")
-	stepDelegationLost     = probe.NewStep("executor.delegation_lost")
 	stepRetried            = probe.NewStep("executor.retried")
 	stepLookupFound        = probe.NewStep("executor.lookup_found")
 	stepLookupNotFound     = probe.NewStep("executor.lookup_not_found")

@@ -2,6 +2,7 @@ package executor_test
 
 import (
 	"bytes"
+	"net/http"
 	"testing"
 	"time"
 
@@ -12,19 +13,20 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/executor"
 )
 
-func TestDelegatedSendsAndLookupsCarryTheTrace(t *testing.T) {
-	f := newDelegationFixture(t, 1, nil)
-	f.partition.trace = &wire.TraceContext{TraceIdHigh: 1, TraceIdLow: 2, SpanId: 3, Flags: 1}
-	countLookups := f.interceptCall
-	f.interceptCall = func(call executor.Call) *executor.Reply {
+func TestSendsAndLookupsCarryTheTrace(t *testing.T) {
+	c, p := newLedPartition(t, nil)
+	p.trace = &wire.TraceContext{TraceIdHigh: 1, TraceIdLow: 2, SpanId: 3, Flags: 1}
+	callCountByIsLookup := map[bool]int{}
+	c.interceptCall = func(call executor.Call) *executor.Reply {
 		require.Equal(t, "00-00000000000000010000000000000002-0000000000000003-01", call.Traceparent)
-		return countLookups(call)
+		if callCountByIsLookup[call.IsLookup]++; callCountByIsLookup[true] == 0 {
+			return &executor.Reply{Status: http.StatusBadRequest, IsUnattributed: true} // It causes a look-up.
+		}
+		return nil
 	}
-	f.offerIntents(time.Second)
-	f.partition.electLeader(f.nodes[2])
-	f.requireAllApplied()
-	require.Positive(t, f.delegate.callCount)
-	require.Positive(t, f.lookupCount)
+	p.addIntents(1)
+	c.drainAndVerify(time.Minute)
+	require.Equal(t, map[bool]int{false: 2, true: 1}, callCountByIsLookup)
 }
 
 func TestBulkLineHasATraceOnlyIfTheGatewayAcceptsIt(t *testing.T) {

@@ -169,14 +169,6 @@ func (n *Node) ListReplicas() []ReplicaReport {
 	return reports
 }
 
-// GetDelegate returns the node that makes this node's gateway calls, or 0 if it makes them itself.
-func (n *Node) GetDelegate() group.NodeID {
-	if !n.isStarted.Load() {
-		return 0
-	}
-	return n.dispatcher.GetDelegate()
-}
-
 // GetTickInterval returns the time between two proposals of the node's leaders; 0 if they propose at once.
 func (n *Node) GetTickInterval() time.Duration { return n.ticker.GetInterval() }
 

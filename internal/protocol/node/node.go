@@ -207,8 +207,7 @@ func (n *Node) Start() {
 		WrapOutbox: n.config.WrapOutbox, Tracer: n.config.GatewayTracer,
 		NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: n.gossipLoop, Network: n.config.Network,
 		Client: n.config.GatewayClient, IsClockTrusted: n.guard.IsTrusted, Logger: n.config.Logger,
-		GetBusyShare: n.GetBusyShare, HasArchiveLease: n.HasArchiveLease, GetRoundTrip: n.roundTrips.GetRoundTrip,
-		ListFollowers: func() []group.NodeID { return n.directory.ListFollowers(n.config.ID) },
+		HasArchiveLease: n.HasArchiveLease, GetRoundTrip: n.roundTrips.GetRoundTrip,
 		RestartMarker: n.config.Store.GetRestartMarker(),
 	})
 	n.dispatcher.SetNodes(topology.ListCoordinators(n.topology.Load()), topology.CountVotes(n.topology.Load()))
@@ -267,8 +266,6 @@ func (n *Node) Receive(from group.NodeID, message network.Message) {
 		err = n.gossiper.Receive(from, message.Payload)
 	case network.KindGatewayBudget:
 		n.dispatcher.Receive(from, message.Payload)
-	case network.KindDelegation:
-		err = n.dispatcher.ReceiveDelegation(from, message.Payload)
 	case network.KindTimeConfirmation:
 		err = n.timeBarrier.Receive(from, message.Payload)
 	}

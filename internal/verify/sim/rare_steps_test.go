@@ -7,7 +7,6 @@ package sim
 
 import (
 	"maps"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,7 +27,6 @@ func listRareSteps() []rareStep {
 	isMinority := func(seed uint64) bool { return GetMode(seed) == ModeMinority }
 	divergence := fault{"divergence_without_witness", (*nemesis).divergeWithoutWitness}
 	steps := []rareStep{
-		{"executor.delegation_refused", fault{"pause_of_delegate", (*nemesis).pauseDelegate}, isAnySeed},
 		// From protocol 4, a confirmed checkpoint lets the lagging replica break the tie.
 		{counterUndecidedDivergence, divergence, isMinority},
 		{"replica.confirm_snapshot_with_absent_witness", fault{"dead_voter_with_lagging_peers", (*nemesis).killVoterWhileTwoLag}, isMinority},
@@ -56,19 +54,6 @@ func reachRareStep(t *testing.T, module *Module, step rareStep, counts map[strin
 		maps.Copy(counts, probe.GetCounts())
 		t.Logf("%s is %d after seed %d with only fault %s", step.counterName, counts[step.counterName], seed, step.fault.name)
 	}
-}
-
-// pauseDelegate pauses a node that makes another's sends, until those that it has received are too old to be made.
-func (n *nemesis) pauseDelegate(*machine) bool {
-	index := slices.IndexFunc(n.machines, func(m *machine) bool { return m.node != nil && m.node.GetDelegate() != 0 })
-	if index < 0 {
-		return false
-	}
-	delegate := n.machines[n.machines[index].node.GetDelegate()-1]
-	delegate.pauseProcess()
-	n.runFor(maxFaultDuration / 2)
-	delegate.resumeProcess()
-	return true
 }
 
 // divergeWithoutWitness makes one of three replicas diverge while another needs a snapshot, so that no majority can outvote it.

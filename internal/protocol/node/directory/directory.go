@@ -216,14 +216,3 @@ func (d Directory) ListHoldingPartitions() (partitions []group.ID) {
 	}
 	return partitions
 }
-
-// ListFollowers returns the current followers of the partitions that self leads.
-func (d Directory) ListFollowers(self group.NodeID) (followers []group.NodeID) {
-	for _, entry := range d.GetPartitions() {
-		if status := entry.Status.Load(); status.Leading {
-			followers = append(followers, status.CurrentNodes...)
-		}
-	}
-	slices.Sort(followers)
-	return slices.DeleteFunc(slices.Compact(followers), func(id group.NodeID) bool { return id == self })
-}
