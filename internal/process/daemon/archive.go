@@ -48,9 +48,8 @@ func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func
 				task(ctx)
 			}()
 		},
-		MinDelegatedBytes: checkpoint.SegmentBytes,
-		LocalLeafCount:    cmp.Or(configuration.LocalLeafCount, defaultLocalLeafCount),
-		MaxBacklogBytes:   cmp.Or(configuration.MaxBacklogBytes, defaultMaxBacklogBytes),
+		LocalLeafCount:  cmp.Or(configuration.LocalLeafCount, defaultLocalLeafCount),
+		MaxBacklogBytes: cmp.Or(configuration.MaxBacklogBytes, defaultMaxBacklogBytes),
 	}
 	return archive, closeArchive, nil
 }

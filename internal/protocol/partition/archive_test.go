@@ -212,6 +212,6 @@ func TestRetryContinuesTheSearchForACommandsHome(t *testing.T) {
 func (c *archivedCluster) newNodeArchive() *checkpoint.Archive {
 	a := c.archive
 	return &checkpoint.Archive{
-		Client: a.Client, RunTask: a.RunTask, LocalLeafCount: a.LocalLeafCount, MaxBacklogBytes: a.MaxBacklogBytes, MinDelegatedBytes: a.MinDelegatedBytes,
+		Client: a.Client, RunTask: a.RunTask, LocalLeafCount: a.LocalLeafCount, MaxBacklogBytes: a.MaxBacklogBytes,
 	}
 }

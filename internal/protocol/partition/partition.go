@@ -285,8 +285,8 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 			p.leader.channels.ReceiveBatch(from, message)
 		case message.ArchiveRequest != nil:
 			p.archiving.ReceiveArchiveRequest(message.ArchiveRequest)
-		case message.SegmentRequest != nil || message.SegmentReply != nil:
-			p.archiving.ReceiveSegmentMessage(from, message)
+		case message.SegmentRequest != nil:
+			p.archiving.RefuseSegmentRequest(from, message.SegmentRequest)
 		case message.EndedEpoch != 0:
 			leaveEpoch(p.config.Replica, message.EndedEpoch)
 		case message.DigestReport != nil:

@@ -97,10 +97,8 @@ func (s *simulation) createArchive() {
 func (m *archiveMount) isDropped() bool { return m.Backend != m.mounted }
 
 func (a *archive) newClient() *checkpoint.Archive {
-	// A simulated segment has a few KiB.
-	minDelegatedBytes := []uint64{1, 4 << 10, checkpoint.SegmentBytes}[a.simulation.seed/2%3]
 	return &checkpoint.Archive{
-		Client: a, RunTask: a.runTask, LocalLeafCount: a.localLeafCount, MaxBacklogBytes: 64 << 20, MinDelegatedBytes: minDelegatedBytes,
+		Client: a, RunTask: a.runTask, LocalLeafCount: a.localLeafCount, MaxBacklogBytes: 64 << 20,
 	}
 }
 

@@ -2,7 +2,6 @@
 package archiving
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,7 +32,6 @@ type Driver struct {
 	Config
 	// Archiver is replaced with each term of leadership, state and epoch.
 	Archiver   *checkpoint.Archiver
-	delegated  *checkpoint.DelegatedWriter
 	leaderless leaderlessState
 
 	// The rest may be read from any goroutine.
@@ -80,32 +78,15 @@ func (d *Driver) GetArchiveWait() time.Duration { return time.Duration(d.waitNan
 // ReplaceArchiver begins a term of leadership or, with a nil propose, another state or epoch.
 func (d *Driver) ReplaceArchiver(propose func(*corepb.Item)) {
 	d.waitNanos.Store(0)
-	config := checkpoint.ArchiverConfig{
+	d.Archiver = checkpoint.NewArchiver(checkpoint.ArchiverConfig{
 		Archive: d.Archive, Frontier: d.Frontier, Cluster: d.Cluster, Loop: d.Loop, CheckRead: d.CheckRead,
 		Advance: d.UpdateArchive, Propose: propose, Logger: d.Logger.With("partition", d.ID),
-		ListFollowers: func() []group.NodeID {
-			return slices.DeleteFunc(slices.Clone(d.ListReplicas(d.ID)), func(node group.NodeID) bool {
-				return node == d.NodeID || !slices.Contains(d.Status.CurrentNodes, node)
-			})
-		},
-		Send: func(node group.NodeID, message *corepb.PeerMessage) bool {
-			return d.SendPeerMessage(node, d.ID, message)
-		},
-	}
-	d.Archiver, d.delegated = checkpoint.NewArchiver(config), checkpoint.NewDelegatedWriter(config)
+	})
 }
 
-// ReceiveSegmentMessage takes a leader's request to write a segment, or a follower's reply.
-func (d *Driver) ReceiveSegmentMessage(from group.NodeID, message *corepb.PeerMessage) {
-	if message.SegmentReply != nil {
-		if d.Archiver.ReceiveSegmentReply(from, message.SegmentReply); !message.SegmentReply.IsWritten {
-			d.UpdateArchive()
-		}
-		return
-	}
-	// The message refers to a buffer of the transport.
-	d.delegated.ReceiveSegmentRequest(from, message.SegmentRequest.CloneVT())
-	d.UpdateArchive()
+// RefuseSegmentRequest answers a leader of the fifth release, which then writes the segment itself without waiting for its timeout.
+func (d *Driver) RefuseSegmentRequest(from group.NodeID, request *corepb.SegmentRequest) {
+	d.SendPeerMessage(from, d.ID, &corepb.PeerMessage{SegmentReply: &corepb.SegmentReply{Epoch: request.Epoch, Mark: request.Mark}})
 }
 
 // UpdateArchive follows each entry, and runs periodically.
@@ -125,10 +106,8 @@ func (d *Driver) UpdateArchive() {
 	}
 	d.waitNanos.Store(int64(wait))
 	d.Archiver.PublishMarked(d.Committed)
-	mayArchive := d.ColdStart.MayArchiveEpoch()
-	d.delegated.AdvanceWrite(d.GetMachine(), d.Committed, mayArchive)
 	switch {
-	case !mayArchive:
+	case !d.ColdStart.MayArchiveEpoch():
 	case d.IsLeading():
 		d.Archiver.AdvanceAsLeader(d.GetMachine())
 	case d.isLeaderless():

@@ -37,8 +37,6 @@ type Archive struct {
 	RunTask func(timeout time.Duration, task func(context.Context))
 	// See config.Archive for these.
 	LocalLeafCount, MaxBacklogBytes uint64
-	// MinDelegatedBytes is the size from which a follower writes a leader's segment. With 0, none does.
-	MinDelegatedBytes uint64
 
 	memory segmentMemory
 }

@@ -5,7 +5,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
@@ -45,10 +46,7 @@ type ArchiverConfig struct {
 	Advance func()
 	// Propose queues item for the log. It is nil unless the replica leads.
 	Propose func(item *corepb.Item)
-	// ListFollowers returns the nodes of the other replicas that keep up with the log, and Send sends to the replica on one.
-	ListFollowers func() []group.NodeID
-	Send          func(group.NodeID, *corepb.PeerMessage) bool
-	Logger        *slog.Logger
+	Logger  *slog.Logger
 }
 
 // Archiver writes a replica's released entries of one epoch to the archive, one segment at a time, and publishes
@@ -59,12 +57,10 @@ type Archiver struct {
 	released session.Position
 	progress core.ArchiveProgress
 	// segment identifies the one that has been chosen and not yet written, or is nil. reservation may have its content.
-	segment     *corepb.SegmentRequest
-	partition   group.ID
+	segment     *segmentBounds
 	reservation segmentReservation
 	// isAttempted is true from the first try to write segment, even if that only waits for memory.
 	isAttempted, isWriting, isFailing bool
-	delegation                        delegation
 	// written is the mark of the last segment that this Archiver has written, or nil.
 	written        *corepb.ArchiveMark
 	publishedIndex uint64
@@ -75,6 +71,12 @@ type Archiver struct {
 	firstWriteTime, retryTime, probeEndTime time.Duration
 }
 
+// segmentBounds identifies a segment whose content may have been dropped to free memory.
+type segmentBounds struct {
+	mark                                         *corepb.ArchiveMark
+	epoch, firstLeafIndex, firstUnconfirmedEpoch uint64
+}
+
 // NewArchiver returns an Archiver that knows no released entry.
 func NewArchiver(configuration ArchiverConfig) *Archiver {
 	return &Archiver{config: configuration, schedule: segmentSchedule{frontier: configuration.Frontier}}
@@ -83,7 +85,7 @@ func NewArchiver(configuration ArchiverConfig) *Archiver {
 // EndTerm follows the end of leadership.
 func (a *Archiver) EndTerm() {
 	a.config.Propose, a.probeEndTime = nil, a.config.Loop.GetElapsed()+probeDuration
-	if a.delegation = (delegation{}); !a.isAttempted {
+	if !a.isAttempted {
 		a.dropSegment() // Its last entries may never commit.
 	}
 }
@@ -149,7 +151,6 @@ func (a *Archiver) AdvanceAsLeader(machine *core.Machine) {
 	if a.segment == nil && isDue {
 		segment, err := machine.GetLedger().ReadSegment()
 		a.adoptSegment(machine, segment, err)
-		a.delegation.isSuitable = a.segment != nil && a.isSuitableForFollower(segment, state.BacklogBytes)
 	}
 	a.startWrite(machine)
 }
@@ -192,9 +193,9 @@ func (a *Archiver) adoptSegment(machine *core.Machine, segment *auditlog.Segment
 	}
 	segment.Mark.LocalLeafCount = a.config.Archive.LocalLeafCount
 	segment.FirstUnconfirmedEpoch = machine.GetChannels().FindFirstUnconfirmedEpoch()
-	a.partition, a.segment = segment.Partition, &corepb.SegmentRequest{
-		Epoch: segment.Epochs[len(segment.Epochs)-1].Id, Mark: segment.Mark,
-		FirstLeafIndex: segment.FirstLeafIndex, FirstUnconfirmedEpoch: segment.FirstUnconfirmedEpoch,
+	a.segment = &segmentBounds{
+		epoch: segment.Epochs[len(segment.Epochs)-1].Id, mark: segment.Mark,
+		firstLeafIndex: segment.FirstLeafIndex, firstUnconfirmedEpoch: segment.FirstUnconfirmedEpoch,
 	}
 	a.config.Archive.memory.keepSegment(&a.reservation, segment, a.config.Loop.GetElapsed())
 	a.schedule.recordSegment(a.config.Loop.GetElapsed())
@@ -203,13 +204,7 @@ func (a *Archiver) adoptSegment(machine *core.Machine, segment *auditlog.Segment
 func (a *Archiver) startWrite(machine *core.Machine) {
 	archive, now := a.config.Archive, a.config.Loop.GetElapsed()
 	// A leader's segment may end with entries that are uncommitted, or on which it has diverged.
-	if a.segment == nil || a.isWriting || now < a.retryTime || a.released.Index < a.segment.Mark.LastIndex {
-		return
-	}
-	if a.delegation.follower != 0 && now >= a.delegation.deadline {
-		a.abandonDelegation()
-	}
-	if a.delegation.follower != 0 || a.delegateWrite(now) {
+	if a.segment == nil || a.isWriting || now < a.retryTime || a.released.Index < a.segment.mark.LastIndex {
 		return
 	}
 	if !a.isAttempted {
@@ -221,7 +216,7 @@ func (a *Archiver) startWrite(machine *core.Machine) {
 	}
 	if segment == nil {
 		stepReadSegmentAgain.Record()
-		if segment = a.config.readRequestedSegment(machine, a.segment); segment == nil { // Another replica has archived it.
+		if segment = a.readSegmentAgain(machine); segment == nil { // Another replica has archived it.
 			archive.memory.endWrite(reservedBytes)
 			a.dropSegment()
 			return
@@ -237,6 +232,23 @@ func (a *Archiver) startWrite(machine *core.Machine) {
 	})
 }
 
+// readSegmentAgain returns nil unless machine still has exactly the current segment.
+func (a *Archiver) readSegmentAgain(machine *core.Machine) *auditlog.Segment {
+	mark, ledger := a.segment.mark, machine.GetLedger()
+	if ledger.GetArchiveState().ArchivedIndex > mark.AfterIndex {
+		return nil
+	}
+	segment, err := ledger.ReadSegmentAfter(&corepb.ArchiveMark{LastIndex: mark.AfterIndex, TreeSize: a.segment.firstLeafIndex}, mark.LastIndex)
+	if !a.config.CheckRead(machine.Err()) || err != nil {
+		return nil
+	}
+	segment.Mark.LocalLeafCount, segment.FirstUnconfirmedEpoch = mark.LocalLeafCount, a.segment.firstUnconfirmedEpoch
+	if !proto.Equal(segment.Mark, mark) || segment.Epochs[len(segment.Epochs)-1].Id != a.segment.epoch {
+		return nil
+	}
+	return segment
+}
+
 func (a *Archiver) finishWrite(err error) {
 	wasFailing := a.isFailing
 	if a.isWriting, a.isFailing = false, err != nil; a.isFailing {
@@ -250,7 +262,7 @@ func (a *Archiver) finishWrite(err error) {
 		a.config.Logger.Info("writing to the archive again")
 	}
 	stepArchiveSegment.Record()
-	a.written = a.segment.Mark
+	a.written = a.segment.mark
 	a.dropSegment()
 	a.publishReleased()
 	if a.config.Propose != nil {
