@@ -135,7 +135,8 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [zone-healing](zone-healing.md): Healing a lost zone
 - [load-placement](load-placement.md): The first placement by load
 - [leader-placement](leader-placement.md): Placing leaders by their work
-- [hot-leader](hot-leader.md): Taking work off a hot leader
+- [hot-leader](hot-leader.md): Taking work off a hot leader (partly reverted)
+- [removed-optimizations](removed-optimizations.md): Two optimizations that went, and two that stayed
 - [leader-latency](leader-latency.md): Judging a leader by its commits and its node's delay
 - [region-latency](region-latency.md): Latency across three regions
 - [fifteen-machines](fifteen-machines.md): 50,000 commands a second on 15 machines in three regions

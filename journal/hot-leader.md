@@ -1,5 +1,7 @@
 # Taking work off a hot leader
 
+The delegation of gateway calls has since been [removed](removed-optimizations.md).
+
 ## Problem
 
 On 300 machines the tail is that of one partition, whose leader sends 20,000 packets a second for 2,200 commands
