@@ -79,6 +79,8 @@ type accessReportingLoader struct {
 	execution.Program
 	// earlyReaderCount readers get the input that the fourth release's workers gave them, which ran them before the writer.
 	earlyReaderCount int
+	// lateReaderFuel, unless it is 0, is what the second reader uses after the writer. No result then shows the access.
+	lateReaderFuel uint64
 }
 
 func (l accessReportingLoader) Load(hash execution.CodeHash, read func() (*wire.Artifact, error)) (execution.Program, error) {
@@ -94,7 +96,11 @@ func (l accessReportingLoader) Invoke(invocation *execution.Invocation, host exe
 		}
 	}
 	outcome, err := l.Program.Invoke(invocation, host)
-	outcome.Result = append(outcome.Result, byte(invocation.ReferenceAccess))
+	if l.lateReaderFuel == 0 {
+		outcome.Result = append(outcome.Result, byte(invocation.ReferenceAccess))
+	} else if invocation.ReferenceAccess != execution.ReferenceAccessEmpty && bytes.Contains(invocation.Request, []byte("get:@fees:k1")) {
+		outcome.ConsumedFuel += l.lateReaderFuel
+	}
 	return outcome, err
 }
 
@@ -144,10 +150,15 @@ func TestReferenceWriterThatDeclaresARemoteCallEndsTheSpeculation(t *testing.T) 
 func replayFirstReferenceChange(t *testing.T, protocolVersion uint32, earlyReaderCount int) error {
 	c := applyFirstReferenceChange(t, protocolVersion)
 	c.applyItems(0, makeCommandItem(c.newCommand("get:@fees:later", "a/1")), makeCommandItem(c.newCommand("get:@fees:later", "a/2")))
-	archivedStore, archivedRoots := executeLog(t, c, nil, accessReportingLoader{earlyReaderCount: earlyReaderCount})
+	return replayLog(t, c, accessReportingLoader{earlyReaderCount: earlyReaderCount})
+}
+
+// replayLog replays the history of a replica with loader. The replay's own loader gives no reader another input.
+func replayLog(t *testing.T, c *testCluster, loader accessReportingLoader) error {
+	archivedStore, archivedRoots := executeLog(t, c, nil, loader)
 	store := kvtest.NewStore()
 	replica := c.openMachine(0, store, 0)
-	replica.runner.Loader = accessReportingLoader{}
+	replica.runner.Loader = accessReportingLoader{lateReaderFuel: loader.lateReaderFuel}
 	for index, entry := range c.partitions[0].log {
 		_, err := ApplyRecorded(replica, entry, func(executed *Machine) error {
 			if root := executed.GetTree().GetRoot(); !bytes.Equal(root, archivedRoots[index]) {
@@ -172,6 +183,22 @@ func TestFirstReferenceChangeReplaysAsTheFourthReleaseRanIt(t *testing.T) {
 }
 
 func TestFirstReferenceChangeReplaysAfterTheOldWorkersStoppedEarly(t *testing.T) {
-	err := replayFirstReferenceChange(t, version.Fourth, 1)
+	require.NoError(t, replayFirstReferenceChange(t, version.Fourth, 1))
+}
+
+func TestFirstReferenceChangeReplaysIfOnlyItsFuelDependedOnTheOldWorkers(t *testing.T) {
+	c := applyFirstReferenceChange(t, version.Fourth)
+	serial, parallel := accessReportingLoader{lateReaderFuel: 2 * coretest.BurnFuel}, accessReportingLoader{earlyReaderCount: 2, lateReaderFuel: 2 * coretest.BurnFuel}
+	serialStore, serialRoots := executeLog(t, c, nil, serial)
+	parallelStore, parallelRoots := executeLog(t, c, nil, parallel)
+	// The archive has only the entries and their leaves. Those are equal for two different states.
+	require.Equal(t, serialRoots, parallelRoots)
+	require.NotEqual(t, readPairs(serialStore, 0, 0xFF), readPairs(parallelStore, 0, 0xFF))
+
+	for range 6 {
+		c.applyItems(0, makeCommandItem(c.newCommand("burn:", "a/1")))
+	}
+	require.NoError(t, replayLog(t, c, serial))
+	err := replayLog(t, c, parallel)
 	knownbug.ExpectFailure(t, "stopped_speculation_does_not_replay", func() error { return err })
 }

@@ -16,10 +16,17 @@ In eight trials on real processes, the build without the fix failed to replay se
 
 **Cost.** One or two more executions of such an entry, each with an `Open` of the machine. A replay with a candidate module does not compare the commands whose speculation it takes.
 
-**What stays open.** Neither case has been seen on real processes.
+**Stopped workers.** A long run or a spent budget stopped all workers, each at a command that depended on timing. They took the chains in order, so the commands that they began are a prefix of that order, unless a chain has several commands.
+The replay now also tries each prefix, after the two executions above. Each trial is bounded by the entry's budget.
 
-- A long run or a spent budget stops all workers, each at a command that depends on timing. The replay tries only the order of one worker. A search over the other subsets was not built.
-- Both executions can have the same leaves and another fuel debt. The replay then takes the serial one, and can differ at a later entry that the debt throttles. No test shows this case.
+**What stays open, and why.** Neither case has been seen on real processes.
 
-**Tests.** In `internal/core`, `TestFirstReferenceChangeReplaysAsTheFourthReleaseRanIt` fails without the second trial. Its loader gives the readers the input that those workers did.
-`TestFirstReferenceChangeReplaysAfterTheOldWorkersStoppedEarly` is the expected failure.
+- The archive has an entry's input and its leaves. A leaf has no fuel, and the debt is only in `Metadata`, which no leaf binds. So two executions can have the same record and different states.
+  `TestFirstReferenceChangeReplaysIfOnlyItsFuelDependedOnTheOldWorkers` builds such a pair: the roots are equal, the debts differ, and a later long run is throttled in only one.
+- Which commands the workers began was never stored. Later entries constrain it, but only where a throttle's decision differs, and one that refuses an attempt leaves its trace in another partition's log.
+  Recovering it would be a search over the subsets of the entry's commands, each replayed until the debt is repaid. That search was not built.
+- Up to four chains of several commands could stop midway. Their combinations are not tried, for the same reason.
+
+A backup from after that entry has the true debt, so the limit is confined to replays and restores that begin before it. No release after the fourth can create such an entry.
+
+**Tests.** In `internal/core`, `TestFirstReferenceChangeReplaysAsTheFourthReleaseRanIt` fails without the second trial, and `TestFirstReferenceChangeReplaysAfterTheOldWorkersStoppedEarly` without the prefixes. Their loader gives the readers the input that those workers did.

@@ -69,6 +69,8 @@ type Runner struct {
 
 	// UsesOldSpeculation repeats what the workers of the releases up to the fourth did. It is set only for one entry of a replay.
 	UsesOldSpeculation bool
+	// OldRunCount, unless it is 0, is the number of commands that those workers began before one of them stopped the others.
+	OldRunCount int
 
 	speculator speculator
 	workspace  *Workspace

@@ -92,14 +92,36 @@ func (r *Runner) SpeculateCommands(commands []Call, firstIndex int) {
 		return
 	}
 	r.prepareShadows(workerCount)
+	if r.OldRunCount > 0 {
+		r.repeatStoppedWorkers(chains)
+		return
+	}
 	var takenCount atomic.Int64
 	var isStopped atomic.Bool
 	workers.RunWorkers(workerCount, func(workerIndex int) {
 		defer r.speculator.shadows[workerIndex].releaseMemory()
 		for index := takenCount.Add(1) - 1; index < int64(len(chains)); index = takenCount.Add(1) - 1 {
-			r.speculator.shadows[workerIndex].runner.runChain(chains[index], state.GetRunTime(r.metadata), &isStopped)
+			r.speculator.shadows[workerIndex].runner.runChain(chains[index], state.GetRunTime(r.metadata), isStopped.Load, func() { isStopped.Store(true) })
 		}
 	})
+}
+
+// maxOldWorkerCount is that of the releases up to the fourth.
+const maxOldWorkerCount = 4
+
+// repeatStoppedWorkers runs the first OldRunCount commands, in the order of chains. A long run stopped the other
+// workers only at its end, so it stops none here. Each worker could finish one run after the budget was spent.
+func (r *Runner) repeatStoppedWorkers(chains []*speculation) {
+	shadow, runCount, overrunCount := r.speculator.shadows[0], 0, 0
+	defer shadow.releaseMemory()
+	for _, first := range chains {
+		shadow.runner.runChain(first, state.GetRunTime(r.metadata), func() bool {
+			if runCount++; r.entry.Budget.IsSpent(state.WorkSpeculation) {
+				overrunCount++
+			}
+			return runCount > r.OldRunCount || overrunCount >= maxOldWorkerCount
+		}, func() {})
+	}
 }
 
 // planChains returns the first command of each chain. A command joins the chain of the last declared
@@ -167,15 +189,15 @@ func (r *Runner) prepareShadows(workerCount int) {
 
 // runChain runs on a shadowRunner. A fault or a panic leaves no outcome, so the Machine itself meets it again.
 // A run that may throttle its module or spend the entry's budget stops every worker: either would prevent their runs.
-func (r *Runner) runChain(first *speculation, unixNanos int64, isStopped *atomic.Bool) {
+func (r *Runner) runChain(first *speculation, unixNanos int64, isStopped func() bool, stopWorkers func()) {
 	defer func() {
 		if recover() != nil {
-			isStopped.Store(true)
+			stopWorkers()
 		}
 	}()
 	overlay := r.store.Store.(*overlayStore)
 	clear(overlay.written)
-	for current := first; current != nil && !isStopped.Load(); current = current.next {
+	for current := first; current != nil && !isStopped(); current = current.next {
 		throttle := r.getEntryThrottle(current.call)
 		if !throttle.limitFuel(current.call, false) {
 			continue
@@ -184,7 +206,7 @@ func (r *Runner) runChain(first *speculation, unixNanos int64, isStopped *atomic
 		outcome := r.RunHandler(current.call, nil, unixNanos, current.seed)
 		current.consumedFuel = r.workspace.consumedFuel
 		if r.chargeSpeculation(outcome, overlay.mutex) || throttle.isCharged(outcome, current.consumedFuel) {
-			isStopped.Store(true)
+			stopWorkers()
 		}
 		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned ||
 			r.store.Fault != nil {
