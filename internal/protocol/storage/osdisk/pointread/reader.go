@@ -14,6 +14,7 @@ package pointread
 
 import (
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,8 +24,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A load mostly waits for the device, and after a start all tables need one.
-const loaderCount, maxQueuedLoadCount = 4, 256
+// After a start all tables need a load. With more loaders than processors, commands waited for seconds.
+const processorsPerLoader, maxQueuedLoadCount = 4, 256
 
 // Reader is safe for concurrent use. Every write of its database must be made through RunWrite or RunIngestion.
 type Reader struct {
@@ -86,11 +87,15 @@ func (r *Reader) GetStatistics() Statistics {
 // Start starts the goroutines that load tables, so that no read waits for that. The database must have no unflushed key.
 func (r *Reader) Start(db *pebble.DB, options *pebble.Options) {
 	r.attachDatabase(db, options)
-	for range loaderCount {
+	for range max(runtime.GOMAXPROCS(0)/processorsPerLoader, 1) {
 		r.workers.Go(func() { serveUntilClosed(r, r.loadRequests, r.loadTable) })
 	}
 	r.workers.Go(func() { serveUntilClosed(r, r.listRequests, func(struct{}) { r.publishTables(nil) }) })
-	r.workers.Go(func() { serveUntilClosed(r, time.Tick(planInterval), r.applyPlan) })
+	r.workers.Go(func() {
+		ticks := time.Tick(planInterval)
+		r.applyPlan(time.Now())
+		serveUntilClosed(r, ticks, r.applyPlan)
+	})
 }
 
 func serveUntilClosed[T any](r *Reader, requests <-chan T, serve func(T)) {

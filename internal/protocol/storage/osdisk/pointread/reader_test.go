@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -135,11 +136,7 @@ func (f *fixture) serveRequests() bool {
 }
 
 // applyWholePlan is applyPlan without its timeout.
-func (f *fixture) applyWholePlan() {
-	for _, raise := range f.planResidency() {
-		f.raiseResidency(raise)
-	}
-}
+func (f *fixture) applyWholePlan() { f.applyPlan(time.Now().Add(time.Hour)) }
 
 // shuffleResidency gives each loaded table a random residency.
 func (f *fixture) shuffleResidency(random *rand.Rand) {

@@ -151,11 +151,30 @@ func (r *Reader) planResidency() (raises []plannedRaise) {
 	return raises
 }
 
-// applyPlan leaves the raises that take longer than planInterval to the next plan, whose limit may be lower.
+// applyPlan also loads the tables below level 0 that no read has needed yet, so that a node is fast by the time that it
+// leads. What takes longer than planInterval is left to the next plan, whose limit may be lower.
 func (r *Reader) applyPlan(startTime time.Time) {
+	isOverdue := func() bool {
+		select {
+		case <-r.closed:
+			return true
+		default:
+			return time.Since(startTime) > planInterval
+		}
+	}
 	for _, raise := range r.planResidency() {
-		if r.raiseResidency(raise); time.Since(startTime) > planInterval {
+		if r.raiseResidency(raise); isOverdue() {
 			return
+		}
+	}
+	for _, level := range r.view.Load().lowerLevels {
+		for _, unloaded := range level {
+			if unloaded.index.Load() != nil || unloaded.isLoadRequested.Swap(true) {
+				continue
+			}
+			if r.loadTable(unloaded); isOverdue() {
+				return
+			}
 		}
 	}
 }

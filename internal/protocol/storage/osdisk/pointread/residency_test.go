@@ -130,6 +130,14 @@ func TestMemoryFollowsTheReads(t *testing.T) {
 	require.Equal(t, f.demandBytes.Load(), f.residentBytes.Load())
 }
 
+func TestTablesAreLoadedBeforeTheirFirstRead(t *testing.T) {
+	f := newFixture(t, vfs.NewMem(), disableCompactions)
+	f.ingestChange(makeRowChange(0, "value"))
+	f.applyWholePlan()
+	_, isDecided := f.Get(formatKey(0))
+	require.True(t, isDecided)
+}
+
 func TestKeySetReadsNoFile(t *testing.T) {
 	f := newEqualTablesFixture(t)
 	f.setAllResidencies(residency{})

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"sort"
+	"sync"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -76,6 +77,8 @@ func (x *tableIndex) reduceResidency(kept residency) *tableIndex {
 	return &reduced
 }
 
+var indexBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // indexLoader reads one table.
 type indexLoader struct {
 	*tableIndex
@@ -137,18 +140,22 @@ func (l *indexLoader) openBlock(handle block.Handle) (data []byte, err error) {
 }
 
 func (l *indexLoader) loadIndexBlocks(handles []block.Handle) error {
+	scratch := indexBuffers.Get().(*[]byte)
+	defer indexBuffers.Put(scratch)
+	allData := (*scratch)[:0]
 	for _, handle := range handles {
 		data, err := l.openBlock(handle)
 		if err != nil {
 			return err
 		}
 		if last := l.buffers.iterator.Last(); last != nil {
-			l.lastKeys, l.indexData = append(l.lastKeys, last.K.UserKey...), append(l.indexData, data...)
-			l.indexBlocks = append(l.indexBlocks, indexBlock{uint32(len(l.lastKeys)), uint32(len(l.indexData)), handle})
+			l.lastKeys, allData = append(l.lastKeys, last.K.UserKey...), append(allData, data...)
+			l.indexBlocks = append(l.indexBlocks, indexBlock{uint32(len(l.lastKeys)), uint32(len(allData)), handle})
 		}
 	}
 	// The copies have no spare capacity.
-	l.lastKeys, l.indexData, l.indexBlocks = slices.Clone(l.lastKeys), slices.Clone(l.indexData), slices.Clone(l.indexBlocks)
+	l.lastKeys, l.indexData, l.indexBlocks = slices.Clone(l.lastKeys), slices.Clone(allData), slices.Clone(l.indexBlocks)
+	*scratch = allData
 	l.baseBytes += int64(len(l.lastKeys) + len(l.indexBlocks)*int(unsafe.Sizeof(indexBlock{})))
 	return nil
 }
