@@ -38,7 +38,7 @@ func FormatSharedKey(claimID, providerID string) string {
 func (s *ClaimStore) ReserveClaimID(ctx *sdk.Context, request *SubmitClaimRequest, cases *eligibility.ClaimIDCases, claim *Claim) bool {
 	claim.IsFromTenant = ctx.GetCaller().Tenant != ""
 	isUnused := reserveUnusedID(ctx, s.claims, request.MemberID, cases, request.ClaimID)
-	if !isUnused && identifier.HasMatchingVariant(ctx, s.claims, request.MemberID, "", request.ClaimID, cases.HasPaddedID, claim.isDuplicateOf) {
+	if !isUnused && s.hasFirstDuplicate(ctx, request, cases, claim) {
 		return false
 	}
 	// The first claim with an ID can expire before the shared ones, so an unused ID needs these checks too.
@@ -53,6 +53,14 @@ func (s *ClaimStore) ReserveClaimID(ctx *sdk.Context, request *SubmitClaimReques
 	claim.SharedClaimID, summary.HasSharedClaims = request.ClaimID, true
 	s.Summary.Put(ctx, request.MemberID, summary)
 	return true
+}
+
+// hasFirstDuplicate reports whether claim repeats a first claim with its ID in some letter case.
+// The usual duplicate has the exact ID, and so needs no scan, which costs far more than a read.
+func (s *ClaimStore) hasFirstDuplicate(ctx *sdk.Context, request *SubmitClaimRequest, cases *eligibility.ClaimIDCases, claim *Claim) bool {
+	stored, found := s.claims.Get(ctx, request.MemberID, request.ClaimID)
+	return found && claim.isDuplicateOf(&stored) ||
+		identifier.HasMatchingVariant(ctx, s.claims, request.MemberID, "", request.ClaimID, cases.HasPaddedID, claim.isDuplicateOf)
 }
 
 // isDuplicateOf takes a stored claim with the ID of the new claim c.
