@@ -80,7 +80,7 @@ func (t *Table) FindFirstUnconfirmedEpoch() uint64 {
 // SummarizeComparisons follows each change of the epoch.
 func (t *Table) SummarizeComparisons() {
 	summary := comparisonSummary{}
-	for peer := range group.ID(t.locator.Placement.GetPartitionCount()) {
+	for peer := range group.ID(t.locator.GetChannelCount()) {
 		if stage := t.GetComparisonStage(peer); stage != StageConfirmed {
 			summary.unconfirmedPeers = append(summary.unconfirmedPeers, peer)
 			if stage == StageUncompared {

@@ -79,6 +79,14 @@ func ParseMembership(text string) (*Membership, error) {
 	return membership, nil
 }
 
+// ListNodes returns the nodes of the members, in ascending order.
+func (m *Membership) ListNodes() (nodes []group.NodeID) {
+	for _, member := range m.Members {
+		nodes = append(nodes, member.Node)
+	}
+	return nodes
+}
+
 // ComputeHash returns the value by which a child names m.
 func (m *Membership) ComputeHash() Hash { return sha256.Sum256([]byte(m.Format())) }
 

@@ -62,6 +62,9 @@ type Node struct {
 	// RowFaultDirectory holds files that make a replica corrupt or drop rows. It is empty
 	// by default; set it only in fault tests (journal/divergence.md).
 	RowFaultDirectory string `json:"row_fault_directory,omitempty"`
+	// AllowsSpares gives the node the routes that add empty partitions. It is off by default, because
+	// nothing can move entities to them yet; set it only in tests (journal/spare-partitions.md).
+	AllowsSpares bool `json:"allow_spares,omitempty"`
 	// CacheScale sets the node's memory budget: 2 GiB for 1, and 1,056 MiB more for
 	// each further step. With 0 it follows from the machine: see memorybudget.SelectCacheScale.
 	CacheScale int `json:"cache_scale,omitempty"`
@@ -124,6 +127,9 @@ func (n *Node) ListFaultInjectors() (fieldNames []string) {
 	}
 	if slices.ContainsFunc(n.Archive.ListLocations(), func(location BlobStore) bool { return location.LinkFiles != [2]string{} }) {
 		fieldNames = append(fieldNames, "link_files")
+	}
+	if n.AllowsSpares {
+		fieldNames = append(fieldNames, "allow_spares")
 	}
 	return fieldNames
 }

@@ -205,8 +205,8 @@ func (i *instance) startNode() error {
 	if err != nil {
 		return err
 	}
-	if cluster := &i.config.Cluster; len(cluster.AuditMemberships) != cluster.Placement.GetPartitionCount() {
-		return fmt.Errorf("cluster.audit_memberships has %d entries, expected %d", len(cluster.AuditMemberships), cluster.Placement.GetPartitionCount())
+	if cluster := &i.config.Cluster; len(cluster.AuditMemberships) != cluster.GetTotalPartitionCount() {
+		return fmt.Errorf("cluster.audit_memberships has %d entries, expected %d", len(cluster.AuditMemberships), cluster.GetTotalPartitionCount())
 	}
 	signer, err := i.loadSigner()
 	if err != nil {
@@ -274,7 +274,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{
 		NodeURL: self.URL, ClusterID: i.config.Cluster.ID, ClusterSecret: i.config.ClusterSecret,
-		ListArchiveLocations: i.listLocations, AssessArchive: i.assessArchive, Links: i.node,
+		ListArchiveLocations: i.listLocations, AssessArchive: i.assessArchive, Links: i.node, AllowsSpares: i.config.AllowsSpares,
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
 		Webhooks: i.gatewayClient, Issuer: verifier, TenantRequestsPerSecond: i.config.Cluster.GetTenantRequestsPerSecond(),
 		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,

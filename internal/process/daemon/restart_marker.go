@@ -21,7 +21,7 @@ func (i *instance) openRestartMarker() (closeMarker func()) {
 	}
 	err := errors.New("the boot has no ID")
 	if bootID := readBootID(); bootID != "" {
-		file, err = markerfile.Open(path, bootID, i.config.Cluster.Placement.GetPartitionCount())
+		file, err = markerfile.Open(path, bootID, i.config.Cluster.GetTotalPartitionCount())
 	}
 	if err != nil {
 		i.logger.Warn("running without a restart marker; the replicas will rejoin after a restart", "error", err)

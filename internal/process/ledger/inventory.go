@@ -40,6 +40,15 @@ func (a *Archive) listPartitions(ctx context.Context) (partitions []group.ID, er
 	return partitions, err
 }
 
+// CountPartitions returns the number that follows the greatest ID of a partition with a directory.
+func (a *Archive) CountPartitions(ctx context.Context) (partitionCount int, _ error) {
+	partitions, err := a.listPartitions(ctx)
+	for _, partition := range partitions {
+		partitionCount = max(partitionCount, int(partition)+1)
+	}
+	return partitionCount, err
+}
+
 // readAnyLineage returns the newest lineage of the first partition that has one, or ErrEmpty.
 func (a *Archive) readAnyLineage(ctx context.Context) (*Lineage, error) {
 	partitions, err := a.listPartitions(ctx)

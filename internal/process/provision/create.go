@@ -42,9 +42,11 @@ type ClusterOptions struct {
 	PreferredZone  string
 	ZoneOrder      []string
 	PartitionCount int
-	ReplicaCount   int
-	DedupRetention time.Duration
-	Gateways       []config.Gateway
+	// AddedPartitionCount is that of config.Cluster. Only a restore sets it.
+	AddedPartitionCount int
+	ReplicaCount        int
+	DedupRetention      time.Duration
+	Gateways            []config.Gateway
 	// Archive defaults to the directory archive and the key file archive-keys in Directory. A missing key file is created.
 	Archive config.Archive
 	// Backup, if it has a URL, defaults to the key file backup-keys in Directory. A missing key file is created.
@@ -204,7 +206,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		}
 		cluster.IsRestored, cluster.CreatedAt, cluster.LostGateways = true, original.CreatedAt, original.LostGateways
 	}
-	cluster.PredecessorRequestTimeout = options.PredecessorRequestTimeout
+	cluster.PredecessorRequestTimeout, cluster.AddedPartitionCount = options.PredecessorRequestTimeout, options.AddedPartitionCount
 	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
 	return cluster, cmp.Or(cluster.Validate(), cluster.CheckPreferredZone(), cluster.CheckZoneOrder())
 }

@@ -88,7 +88,8 @@ func (p *parameters) getNumber(name string, minimum, maximum uint64) uint64 {
 
 func (p *parameters) getPartition(backend Backend) uint32 {
 	partition, err := strconv.ParseUint(p.request.PathValue("partition"), 10, 64)
-	count := min(backend.Describe().PartitionCount, uint32(group.ControlID))
+	description := backend.Describe()
+	count := min(description.PartitionCount+uint32(len(description.Spares)), uint32(group.ControlID))
 	if err != nil {
 		p.fail("parameter partition must be an integer from 0 to %d", count-1)
 	} else if partition >= uint64(count) && p.failure == nil {

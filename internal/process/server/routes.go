@@ -120,6 +120,9 @@ func (s *Server) newRouter(config Config) http.Handler {
 	}
 	addRoutes(s.listClusterRoutes(), false)
 	addRoutes(s.listModuleRoutes(), true)
+	if config.AllowsSpares {
+		addRoutes(spareRoutes{s}.listRoutes(), false)
+	}
 
 	// A stream checks the role and the module of each request.
 	_, service := wireconnect.NewQuorateServiceHandler(streamService{s}, connect.WithCodec(protocol.Codec{}),

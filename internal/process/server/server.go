@@ -85,6 +85,8 @@ type Config struct {
 	Links Links
 	// Webhooks may be nil. The node then accepts no events.
 	Webhooks Webhooks
+	// AllowsSpares is that of config.Node.
+	AllowsSpares bool
 	// Metrics serves /metrics and Profiler serves /debug/pprof/, if they are set.
 	Metrics, Profiler http.Handler
 	Logger            *slog.Logger

@@ -229,9 +229,9 @@ func (s *Server) postCallerAction(action wire.EffectAction) endpoint {
 	}
 }
 
-// removeCredentials returns a shallow copy of source for clients.
+// removeCredentials returns a shallow copy of source for clients, who need no memberships either.
 func removeCredentials(source *wire.Catalog) *wire.Catalog {
-	if len(source.GetCredentials()) == 0 {
+	if len(source.GetCredentials())+len(source.GetAddedMemberships()) == 0 {
 		return source
 	}
 	copied := &wire.Catalog{}
@@ -239,6 +239,6 @@ func removeCredentials(source *wire.Catalog) *wire.Catalog {
 		copied.ProtoReflect().Set(field, value)
 		return true
 	})
-	copied.Credentials = nil
+	copied.Credentials, copied.AddedMemberships = nil, nil
 	return copied
 }

@@ -28,10 +28,13 @@ func (localLinks) ListNodesWithUntrustedClock() []group.NodeID { return nil }
 // addPlacement completes status from the leaders' reports: those of the partitions, then that of the control group. Each may be nil.
 func (s *Server) addPlacement(status *client.Status, reports []*wire.PartitionStatus, isLocal bool) {
 	loaded := s.backend.GetCatalog()
-	if loaded == nil || len(loaded.GetWireCatalog().GetTopology().GetGroups()) != len(reports) {
+	if loaded == nil {
 		return
 	}
-	current := loaded.GetWireCatalog().Topology
+	current := topology.OmitSpares(loaded.GetWireCatalog().GetTopology())
+	if len(current.Groups) != len(reports) {
+		return
+	}
 	for index, placement := range current.Groups {
 		if placement.NonVoter == 0 {
 			continue

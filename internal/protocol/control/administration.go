@@ -41,6 +41,14 @@ func (c *Control) administer(request *wire.AdministrationRequest, respond func(*
 		c.config.Replica.ConfirmRead(func(isConfirmed bool) { respond(c.readAdministration(request, isConfirmed)) })
 		return
 	}
+	switch operation := request.Operation.(type) {
+	case *wire.AdministrationRequest_ProposeSpares:
+		respond(c.proposeSpares(operation.ProposeSpares))
+		return
+	case *wire.AdministrationRequest_AddSpares:
+		c.addSpares(operation.AddSpares, respond)
+		return
+	}
 	if refusal := c.validateAdministration(request); refusal != nil {
 		respond(refusal)
 		return

@@ -37,7 +37,9 @@ type Config struct {
 	Partitions group.Service
 	// PublishCatalog receives each committed catalog, encoded. It must not block.
 	PublishCatalog func(encoded []byte)
-	Logger         *slog.Logger
+	// CountArchivedPartitions returns at once, and calls done from any goroutine with ledger.Archive.CountPartitions.
+	CountArchivedPartitions func(done func(partitionCount int, err error))
+	Logger                  *slog.Logger
 }
 
 // Control implements group.Application and group.Service.

@@ -79,8 +79,8 @@ func RestoreState(options RestoreOptions) error {
 		}
 	}
 	m.sortCalleesFirst()
-	// The first leader records the new nodes.
-	if m.catalog.Topology = nil; !options.KeepTokens {
+	// The first leader records the new nodes, whose configs have every partition.
+	if m.catalog.Topology, m.catalog.AddedMemberships = nil, nil; !options.KeepTokens {
 		m.catalog.Credentials = nil
 	}
 	// The token in the old nodes' configs ends with those configs.

@@ -81,7 +81,7 @@ func (m *machine) applyData(entry group.Entry) error {
 	case *controlpb.Entry_Complete:
 		m.completeDeployment(change.Complete)
 	case *controlpb.Entry_Topology:
-		m.catalog.Topology = &wire.Topology{}
+		m.catalog.Topology, m.catalog.AddedMemberships = &wire.Topology{}, append(m.catalog.AddedMemberships, decoded.AddedMemberships...)
 		return errors.Join(m.catalog.Topology.UnmarshalVT(change.Topology), m.recordNodeChanges(decoded.NodeChanges))
 	case *controlpb.Entry_Administration:
 		return m.applyAdministration(change.Administration)

@@ -44,9 +44,8 @@ var (
 // GroupReport is one group in a node's report.
 type GroupReport struct {
 	topology.GroupReport
-	// Index is the group's index in Topology.Groups.
-	Index int
-	Term  uint64
+	ID   group.ID
+	Term uint64
 	// SettledEpoch and SettledLogIndex name the catalog for which IsSettled holds.
 	SettledEpoch, SettledLogIndex uint64
 	tick                          int
@@ -66,7 +65,8 @@ type placementState struct {
 	// reportTicks holds the tick of each node's last report.
 	reportTicks   map[uint32]int
 	blocksRemoval map[uint32]bool
-	groups        map[int]GroupReport
+	founders      map[uint32]FounderReport
+	groups        map[group.ID]GroupReport
 	loads         topology.Loads
 	zones         *topology.ZoneHistory
 	// lastOutcome is that of the last round.
@@ -93,9 +93,9 @@ func (c *Control) RecordReport(from group.NodeID, groups []GroupReport, load *to
 			p.loads.RecordReport(uint32(from), *load)
 		}
 		for _, report := range groups {
-			if known := p.groups[report.Index]; report.Term >= known.Term || p.tickCount-known.tick > silentTicks {
+			if known := p.groups[report.ID]; report.Term >= known.Term || p.tickCount-known.tick > silentTicks {
 				report.tick = p.tickCount
-				p.groups[report.Index] = report
+				p.groups[report.ID] = report
 			}
 		}
 	})
@@ -133,8 +133,8 @@ func (c *Control) RecordRoundTrips(from group.NodeID, roundTrips map[string]time
 // advancePlacement records the first topology, and proposes the operators' changes.
 func (c *Control) advancePlacement() {
 	if c.placement == nil {
-		c.placement = &placementState{reportTicks: map[uint32]int{}, blocksRemoval: map[uint32]bool{}, groups: map[int]GroupReport{}}
-		c.placement.topologyLogIndex = c.machine.catalog.LogIndex
+		c.placement = &placementState{reportTicks: map[uint32]int{}, blocksRemoval: map[uint32]bool{}, groups: map[group.ID]GroupReport{}}
+		c.placement.topologyLogIndex, c.placement.founders = c.machine.catalog.LogIndex, map[uint32]FounderReport{}
 		c.placement.zones = topology.NewZoneHistory(c.getDeadTicks())
 		c.schedulePlan(c.placement)
 	}
@@ -189,11 +189,12 @@ func (c *Control) planMoves(p *placementState) {
 	}
 	p.distances.PreferredZone = c.config.Cluster.PreferredZone
 	for index := range next.Groups {
-		if report, found := p.groups[index]; found && p.tickCount-report.tick <= silentTicks {
+		if report, found := p.groups[topology.GetGroupID(index, topology.CountPartitions(next))]; found && p.tickCount-report.tick <= silentTicks {
 			report.IsSettled = c.isSettled(report)
 			observation.Groups[index] = &report.GroupReport
 		}
 	}
+	c.startFoundedSpares(next)
 	outcome := topology.Plan(next, observation)
 	c.logOutages(p.lastOutcome, outcome)
 	p.lastOutcome = outcome
@@ -255,7 +256,7 @@ func (c *Control) isSettled(report GroupReport) bool {
 }
 
 func (c *Control) logMove(message string, move topology.Move) {
-	id := topology.GetGroupID(move.GroupIndex, c.config.Cluster.Placement.GetPartitionCount())
+	id := topology.GetGroupID(move.GroupIndex, topology.CountPartitions(c.machine.catalog.Topology))
 	c.config.Logger.Info(message, "group", id,
 		"from", group.NodeID(move.From).String(), "to", group.NodeID(move.To).String(), "reason", string(move.Reason))
 }

@@ -84,7 +84,11 @@ func (n *Node) Describe() *wire.ClusterDescription {
 		description.Nodes = append(description.Nodes, &wire.NodeDescription{Id: member.Id, Url: member.Url, Zone: member.Zone})
 	}
 	for _, entry := range n.directory.GetPartitions() {
-		description.Partitions = append(description.Partitions, entry.Describe())
+		if !entry.IsSpare() {
+			description.Partitions = append(description.Partitions, entry.Describe())
+		} else if !entry.IsFounding.Load() {
+			description.Spares = append(description.Spares, entry.Describe())
+		}
 	}
 	return description
 }

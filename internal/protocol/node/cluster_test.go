@@ -15,6 +15,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/audit/audittest"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
@@ -74,6 +76,8 @@ type testCluster struct {
 	// newArchive, if set, returns the archive of each process that starts.
 	newArchive              func(*machine) *checkpoint.Archive
 	getArchiveCheckDuration func() time.Duration
+	// keys, if set, lets the nodes sign.
+	keys *audittest.Keys
 	// backups, if set, is where the nodes write backups.
 	backups *export.Location
 	// addedDelay lengthens the transit of each message.
@@ -133,9 +137,12 @@ func (m *machine) startProcess() {
 	options := storage.Options{Disk: m.disk, Runtime: m.process, Limits: storage.GetSmallLimits()}
 	if c.hasRestartMarkers {
 		if m.markerRegion == nil {
-			m.markerRegion = make([]byte, restartmarker.GetSize(c.config.Placement.GetPartitionCount()))
+			m.markerRegion = make([]byte, restartmarker.GetSize(c.config.GetTotalPartitionCount()))
 		}
-		options.RestartMarker = restartmarker.Open(m.markerRegion, m.id.String())
+		options.RestartMarker = restartmarker.OpenGrowing(m.markerRegion, m.id.String(), c.config.GetTotalPartitionCount(), func(byteCount int) []byte {
+			m.markerRegion = append(m.markerRegion, make([]byte, byteCount-len(m.markerRegion))...)
+			return m.markerRegion
+		})
 	}
 	store, err := storage.Open(options)
 	require.NoError(c.t, err)
@@ -148,13 +155,17 @@ func (m *machine) startProcess() {
 	if c.newArchive != nil {
 		archive = c.newArchive(m)
 	}
+	var signer *audit.Signer
+	if c.keys != nil {
+		signer = c.keys.GetSigner(m.id)
+	}
 	m.Node, err = node.New(node.Config{
 		ID: m.id, Cluster: c.config, Runtime: m.process, Network: m, Store: store, Logger: slog.New(slog.DiscardHandler),
 		Loader: cmp.Or[execution.Loader](c.loader, emptyModule{}), VerifyArtifact: func(*wire.Artifact) error { return nil },
 		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
 		GatewayClient: simgateway.New(c.scheduler), OnFault: m.reportFault, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
-		GetArchiveCheckDuration: c.getArchiveCheckDuration,
-		IsAwaitingArchiveCheck:  func() bool { return m.isAwaitingArchiveCheck }, Archive: archive, Backups: c.backups, ReadCPUUsage: m.readCPUUsage,
+		GetArchiveCheckDuration: c.getArchiveCheckDuration, Signer: signer,
+		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck }, Archive: archive, Backups: c.backups, ReadCPUUsage: m.readCPUUsage,
 	})
 	require.NoError(c.t, err)
 	m.Start()

@@ -12,12 +12,11 @@ import (
 
 // leaderEligibility decides which hosted replicas decline leadership. It runs on the gossiper's loop.
 type leaderEligibility struct {
-	directory directory.Directory
+	directory *directory.Directory
 	guard     *clockguard.Guard
 	gossiper  *gossip.Gossiper
 	logger    *slog.Logger
-	// states is indexed like directory.
-	states []eligibilityState
+	states    map[group.ID]eligibilityState
 }
 
 type eligibilityState struct {
@@ -32,14 +31,15 @@ type eligibilityState struct {
 func (e *leaderEligibility) updateLeaderEligibility() {
 	isTrusted := e.guard.IsTrusted()
 	for hosted := range e.directory.ListHosted {
-		state := &e.states[hosted.Entry.Index]
-		e.updateArchiveStall(hosted, state)
+		state := e.states[hosted.Entry.ID]
+		e.updateArchiveStall(hosted, &state)
 		isIneligible := !isTrusted && e.gossiper.HasPeerWithTrustedClock(hosted.Entry) || e.gossiper.IsStallingAlone(hosted.Entry) ||
 			state.isArchiveStalledAlone || hosted.Partition != nil && hosted.Partition.AwaitsArchive()
 		if isIneligible != state.isIneligible {
 			state.isIneligible = isIneligible
 			hosted.Replica.SetLeaderEligible(!isIneligible)
 		}
+		e.states[hosted.Entry.ID] = state
 	}
 }
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
+	"github.com/nivara-health/quorate/internal/library/audit/audittest"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -30,9 +32,12 @@ type archivedCluster struct {
 	*testCluster
 	isFailing    func(group.NodeID) bool
 	keepsMarkers bool
+	signingKeys  *audittest.Keys
 	// addedLatency lengthens each task of the archive.
 	addedLatency time.Duration
 	isUnreadable bool
+	// archivedPartitionCount follows the greatest ID of a partition that has written a segment.
+	archivedPartitionCount int
 }
 
 type archiveClient struct {
@@ -41,10 +46,11 @@ type archiveClient struct {
 	nodeID  group.NodeID
 }
 
-func (a archiveClient) WriteSegment(context.Context, *auditlog.Segment, *config.Cluster) error {
+func (a archiveClient) WriteSegment(_ context.Context, segment *auditlog.Segment, _ *config.Cluster) error {
 	if isFailing := a.cluster.isFailing; isFailing != nil && isFailing(a.nodeID) {
 		return errors.New("outage")
 	}
+	a.cluster.archivedPartitionCount = max(a.cluster.archivedPartitionCount, int(segment.Partition)+1)
 	return nil
 }
 
@@ -53,8 +59,8 @@ func (a archiveClient) CompareEnd(context.Context, ledger.End, *config.Cluster) 
 }
 
 func (c *archivedCluster) startWithArchive(t *testing.T, cluster *config.Cluster) {
-	cluster.ProtocolVersion = version.Supported.Newest
-	c.testCluster = &testCluster{t: t, scheduler: simloop.NewScheduler(1), config: cluster, hasRestartMarkers: c.keepsMarkers}
+	cluster.ProtocolVersion = cmp.Or(cluster.ProtocolVersion, version.Supported.Newest)
+	c.testCluster = &testCluster{t: t, scheduler: simloop.NewScheduler(1), config: cluster, hasRestartMarkers: c.keepsMarkers, keys: c.signingKeys}
 	c.newArchive = func(m *machine) *checkpoint.Archive {
 		return &checkpoint.Archive{
 			Client: archiveClient{cluster: c, nodeID: m.id}, LocalLeafCount: 1000, MaxBacklogBytes: 1 << 30,

@@ -7,6 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/clockguard"
 	"github.com/nivara-health/quorate/internal/protocol/node/catalogcache"
+	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 	"github.com/nivara-health/quorate/internal/protocol/node/gossip"
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 	"github.com/nivara-health/quorate/internal/protocol/node/report"
@@ -44,12 +45,12 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 	gossipLoop, cacheLoop := n.config.Runtime.NewLoop("gossip"), n.config.Runtime.NewLoop("catalog-cache")
 	n.catalogs = &catalogcache.Cache{
 		Loop: gossipLoop, Network: n.config.Network, Control: n.directory.GetControl(), Logger: n.config.Logger,
-		RoundTrips: n.roundTrips, Router: n.router, OnTopology: n.adoptTopology,
+		RoundTrips: n.roundTrips, Router: n.router, OnCatalog: n.adoptCatalog,
 		Save: func(encoded []byte) {
 			cacheLoop.Post(func() { n.config.Store.SetNodeValue(catalogValueName, encoded, nil) })
 		},
 	}
-	n.gossipLoop, n.frontier = gossipLoop, checkpoint.NewFrontier(len(n.directory.GetPartitions()))
+	n.gossipLoop, n.frontier = gossipLoop, checkpoint.NewFrontier(n.config.Cluster.Placement.GetPartitionCount())
 	n.frontierSaver = checkpoint.NewFrontierSaver(n.frontier, storedFrontier, n.config.Store.GetRestartMarker(), func(encoded []byte) {
 		cacheLoop.Post(func() { n.config.Store.SetNodeValue(frontierValueName, encoded, nil) })
 	})
@@ -59,6 +60,7 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 		GetOwnArchiveLeaseExpiry: n.config.GetArchiveLeaseExpiry, HasServingRecord: n.config.HasServingRecord,
 		GetArchiveCheckDuration: n.config.GetArchiveCheckDuration,
 		RoundTrips:              n.roundTrips, HasArchiveAccess: n.hasArchiveAccess, AccessScores: n.config.ArchiveAccessScores,
+		ServingPartitionCount: n.config.Cluster.Placement.GetPartitionCount(),
 		OnLeaderChange: func() {
 			n.router.NotifyLeaderChange()
 			n.frontier.SuspendDeferral()
@@ -70,6 +72,7 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 		},
 		OnTick: func() {
 			n.eligibility.updateLeaderEligibility()
+			n.founder.createReplicas()
 			n.reporter.ReportPlacement(n.gossiper.GetBeat())
 			n.addresses.searchConfiguredPeers()
 			n.upgradeStorageFormat()
@@ -79,14 +82,20 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 		},
 	})
 	n.eligibility = leaderEligibility{directory: n.directory, guard: n.guard, gossiper: n.gossiper, logger: n.config.Logger,
-		states: make([]eligibilityState, len(n.directory))}
+		states: map[group.ID]eligibilityState{}}
+	n.founder = founder{
+		nodeID: n.config.ID, directory: n.directory, createReplica: func(entry *directory.Entry) { n.startGroup(entry, true) },
+		confirmCatalog: func(done func(bool)) {
+			n.catalogs.ConfirmCatalog(func(isConfirmed bool) { gossipLoop.Post(func() { done(isConfirmed) }) })
+		},
+	}
 	n.addresses = &addressBook{
 		nodeID: n.config.ID, cluster: n.config.Cluster, getTopology: n.topology.Load, onChange: n.config.SetPeers, gossiper: n.gossiper, catalogs: n.catalogs,
 	}
 	n.reporter = &report.Reporter{
 		NodeID: n.config.ID, Loop: gossipLoop, Network: n.config.Network, Directory: n.directory, Catalogs: n.catalogs,
 		ReadCPUUsage: n.config.ReadCPUUsage, ReadDiskUsage: n.readDiskUsage,
-		Ticker: n.ticker, ObserveLoad: n.gossiper.ObserveLoad,
+		Signer: n.config.Signer, Ticker: n.ticker, ObserveLoad: n.gossiper.ObserveLoad,
 		RoundTrips: n.roundTrips, GetTopology: n.topology.Load, GetProtocolVersion: n.GetProtocolVersion,
 	}
 }

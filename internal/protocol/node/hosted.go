@@ -29,15 +29,19 @@ func (n *Node) createGroup(entry *directory.Entry, isFounder bool) *directory.Ho
 	name := FormatGroupID(entry.ID)
 	raftLoop, applyLoop := n.config.Runtime.NewSharedLoop("raft-"+name), n.config.Runtime.NewPooledLoop("apply-"+name)
 	log, state := n.config.Store.OpenGroup(entry.ID, raftLoop, applyLoop)
+	onCreated := n.recordCreation
+	if entry.IsStored.Store(!isFounder); entry.IsFounding.Load() {
+		onCreated = func() { entry.IsStored.Store(true) }
+	}
 	hosted := &directory.Hosted{Entry: entry, Replica: replica.New(replica.Config{
-		Group: entry.ID, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.ID), Create: isFounder,
+		Group: entry.ID, NodeID: n.config.ID, Nodes: entry.Founders, Create: isFounder,
 		Target: entry.GetTarget(), VoteRules: n.getVoteRules(entry),
 		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
 		Ticker: n.ticker, RoundTrips: n.roundTrips, GetProtocolVersion: n.GetProtocolVersion,
 		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, ReplayMonitor: &n.replayMonitor, UncommittedBytes: &n.uncommittedBytes,
 		Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
-		OnCreated: n.recordCreation, OnFault: n.config.OnFault,
+		OnCreated: onCreated, OnFault: n.config.OnFault,
 		GetAbsenceCount: n.config.GetAbsenceCount,
 		OnStatus:        func(status group.Status) { n.updateStatus(entry, status) },
 	})}
@@ -48,12 +52,13 @@ func (n *Node) createGroup(entry *directory.Entry, isFounder bool) *directory.Ho
 			Cluster: n.config.Cluster, Loop: applyLoop, Store: state, Replica: hosted.Replica, MinProtocolVersion: n.getMinProtocolVersion(),
 			VerifyArtifact: n.config.VerifyArtifact, VerifyLoop: n.config.Runtime.NewLoop("verify"),
 			Partitions: n.router, PublishCatalog: n.publishCatalog, Logger: n.config.Logger,
-			ReadTrustedClock: n.guard.ReadTrustedClock,
+			ReadTrustedClock:        n.guard.ReadTrustedClock,
+			CountArchivedPartitions: func(done func(int, error)) { countArchivedPartitions(n.config.Archive, done) },
 		})
 		hosted.Application, hosted.Service, hosted.Control = application, application, application
 		return hosted
 	}
-	hosted.Partition = n.createPartition(entry.ID, applyLoop, state, hosted.Replica)
+	hosted.Partition = n.createPartition(entry, applyLoop, state, hosted.Replica)
 	hosted.Application, hosted.Service = hosted.Partition, hosted.Partition
 	return hosted
 }
@@ -64,17 +69,17 @@ type entryMemory struct {
 	*flow.OutputWindow
 }
 
-func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.State, owner *replica.Replica) *partition.Partition {
+func (n *Node) createPartition(entry *directory.Entry, applyLoop loop.Loop, state *storage.State, owner *replica.Replica) *partition.Partition {
 	var store kv.Store = state.GetOverlay()
 	if n.config.WrapState != nil {
-		store = n.config.WrapState(id, store)
+		store = n.config.WrapState(entry.ID, store)
 	}
 	outputs := n.config.Outputs
 	return partition.New(partition.Config{
-		ID: id, NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: applyLoop, Store: store, CommittedStore: state, Replica: owner,
+		ID: entry.ID, NodeID: n.config.ID, Cluster: entry.Cluster, Loop: applyLoop, Store: store, CommittedStore: state, Replica: owner,
 		Network: n.config.Network, Loader: n.config.Loader, Archive: n.config.Archive, ReadTrustedClock: n.guard.ReadTrustedClock,
 		Frontier: n.frontier, ReadLog: owner.ReadLog, NewScratchStore: state.NewScratchStore,
-		ListReplicas:          func(peer group.ID) []group.NodeID { return n.directory[peer].GetReplicas() },
+		ListReplicas:          func(peer group.ID) []group.NodeID { return n.directory.GetPartitions()[peer].GetReplicas() },
 		GetPeerDedupRetention: n.gossiper.GetPeerRetention,
 		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: entryMemory{state.GetMemoryCharge(), outputs},
 		IsMemoryOverloaded: state.GetMemoryCharge().IsOverloaded, Outputs: outputs,

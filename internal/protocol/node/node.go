@@ -134,7 +134,7 @@ type Node struct {
 	expiryActivity   backgroundstep.Activity
 	roundTrips       *roundtrip.Table
 	config           Config
-	directory        directory.Directory
+	directory        *directory.Directory
 	router           *router.Router
 	indexQueries     *indexquery.Coordinator
 	timeBarrier      *timebarrier.Barrier
@@ -143,6 +143,7 @@ type Node struct {
 	reporter         *report.Reporter
 	addresses        *addressBook
 	eligibility      leaderEligibility
+	founder          founder
 	frontier         *checkpoint.Frontier
 	frontierSaver    *checkpoint.FrontierSaver
 	gossipLoop       loop.Loop
@@ -160,6 +161,8 @@ type Node struct {
 	// topology is the catalog's, or else that of the config.
 	topology atomic.Pointer[wire.Topology]
 
+	// storedGroups were on the disk at Start.
+	storedGroups   []group.ID
 	uncreatedCount atomic.Int32
 	// isStarted publishes hosted and dispatcher, whose loops may send before Start has stored them.
 	isStarted, isStopping atomic.Bool
@@ -178,7 +181,7 @@ func New(configuration Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the stored frontier: %w", err)
 	}
-	n := &Node{config: configuration, creationTime: configuration.Runtime.GetElapsed(), directory: directory.New(configuration.Cluster.Placement.GetPartitionCount())}
+	n := &Node{config: configuration, creationTime: configuration.Runtime.GetElapsed(), directory: directory.New(configuration.Cluster)}
 	n.roundTrips = roundtrip.NewTable(n.config.Runtime.GetElapsed)
 	n.ranking.RoundTrips = n.roundTrips
 	n.ticker = tick.New(n.config.Runtime.NewSharedLoop("tick"), n.config.Network)
@@ -212,13 +215,13 @@ func (n *Node) Start() {
 	})
 	n.dispatcher.SetNodes(topology.ListCoordinators(n.topology.Load()), topology.CountVotes(n.topology.Load()))
 	n.uncreatedCount.Store(1)
-	storedGroups := n.config.Store.GetGroups()
-	for _, entry := range n.directory {
+	n.storedGroups = n.config.Store.GetGroups()
+	for _, entry := range n.directory.GetGroups() {
 		isFounder := n.config.Create && slices.Contains(n.config.Cluster.GetReplicas(entry.ID), n.config.ID)
 		if isFounder {
 			n.uncreatedCount.Add(1)
 		}
-		if isFounder || entry.IsPlacedOn(n.config.ID) || slices.Contains(storedGroups, entry.ID) {
+		if isFounder || isHostedBy(entry, n.config.ID, n.storedGroups) {
 			n.createGroup(entry, isFounder)
 		}
 	}
@@ -249,11 +252,7 @@ func (n *Node) Receive(from group.NodeID, message network.Message) {
 	var err error
 	switch message.Kind {
 	case network.KindReplica:
-		if hosted := n.directory.FindHosted(message.Group); hosted != nil {
-			hosted.Replica.Receive(from, message.Payload)
-		} else {
-			n.receiveForUnhostedGroup(message.Group)
-		}
+		n.receiveForReplica(from, message)
 	case network.KindPartition:
 		if hosted := n.directory.FindHosted(message.Group); hosted != nil && hosted.Partition != nil {
 			hosted.Partition.Receive(from, message.Payload)

@@ -8,15 +8,23 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 	"github.com/nivara-health/quorate/internal/protocol/replica/membership"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
-// adoptTopology ignores nil, so the config's nodes stay in effect until the control group has recorded a topology.
+// adoptCatalog keeps the config's nodes in effect until the control group has recorded a topology.
+func (n *Node) adoptCatalog(catalog *wire.Catalog) {
+	if len(catalog.Topology.GetGroups()) > n.config.Cluster.GetTotalPartitionCount() {
+		n.addPartitions(catalog)
+		n.adoptTopology(catalog.Topology)
+	}
+}
+
 func (n *Node) adoptTopology(next *wire.Topology) {
-	if len(next.GetGroups()) != len(n.directory) || proto.Equal(next, n.topology.Load()) {
+	if proto.Equal(next, n.topology.Load()) {
 		return
 	}
 	n.topology.Store(next)
@@ -28,20 +36,28 @@ func (n *Node) adoptTopology(next *wire.Topology) {
 	}
 	slices.Sort(memberIDs)
 	n.gossiper.SetNeighbors(topology.ListNeighbors(next, n.config.ID), memberIDs)
-	for index, entry := range n.directory {
-		entry.Placement.Store(next.Groups[index])
+	for index, placement := range next.Groups {
+		if entry := n.directory.FindGroup(uint32(topology.GetGroupID(index, topology.CountPartitions(next)))); entry != nil {
+			entry.Placement.Store(placement)
+			entry.IsFounding.CompareAndSwap(true, placement.State == wire.GroupState_GROUP_STATE_FOUNDING)
+		}
 	}
 	if !n.isStarted.Load() {
 		return
 	}
 	n.dispatcher.SetNodes(topology.ListCoordinators(next), topology.CountVotes(next))
-	for _, entry := range n.directory {
+	for _, entry := range n.directory.GetGroups() {
 		if hosted := entry.Hosted.Load(); hosted != nil {
 			hosted.Replica.SetTarget(entry.GetTarget(), n.getVoteRules(entry))
-		} else if entry.IsPlacedOn(n.config.ID) {
-			n.startGroup(entry)
+		} else if isHostedBy(entry, n.config.ID, n.storedGroups) {
+			n.startGroup(entry, false)
 		}
 	}
+}
+
+// isHostedBy reports whether node runs a replica of the group without founding it. One that it has only stored then retires.
+func isHostedBy(entry *directory.Entry, node group.NodeID, storedGroups []group.ID) bool {
+	return !entry.IsFounding.Load() && (entry.IsPlacedOn(node) || slices.Contains(storedGroups, entry.ID))
 }
 
 func (n *Node) getVoteRules(entry *directory.Entry) membership.VoteRules {
@@ -60,20 +76,26 @@ func (n *Node) readDiskUsage() (dataBytes, freeBytes uint64) {
 	return n.config.ReadDiskUsage()
 }
 
-// startGroup starts an empty replica, unless there is one. It runs until the
+// startGroup starts a replica, unless there is one. It runs until the
 // process ends: a replica that the group does not need is retired and idle.
-func (n *Node) startGroup(entry *directory.Entry) {
+func (n *Node) startGroup(entry *directory.Entry, isFounder bool) {
 	if entry.Hosted.Load() == nil && !n.isStopping.Load() {
-		hosted := n.createGroup(entry, false)
+		hosted := n.createGroup(entry, isFounder)
 		hosted.Replica.Start(hosted.Application)
 	}
 }
 
-// receiveForUnhostedGroup starts a replica of a group that counts on this node although
+// receiveForReplica also starts a replica of a group that counts on this node although
 // its topology does not say so, as after the loss of its disk while the control group is down.
-func (n *Node) receiveForUnhostedGroup(id group.ID) {
-	if entry := n.directory.FindGroup(uint32(id)); entry != nil && !entry.IsStartRequested.Swap(true) {
-		n.gossipLoop.Post(func() { n.startGroup(entry) })
+func (n *Node) receiveForReplica(from group.NodeID, message network.Message) {
+	entry := n.directory.FindGroup(uint32(message.Group))
+	if entry == nil || entry.IsFounding.Load() {
+		return
+	}
+	if hosted := entry.Hosted.Load(); hosted != nil {
+		hosted.Replica.Receive(from, message.Payload)
+	} else if !entry.IsStartRequested.Swap(true) {
+		n.gossipLoop.Post(func() { n.startGroup(entry, false) })
 	}
 }
 

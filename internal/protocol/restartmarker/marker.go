@@ -3,7 +3,7 @@
 // A marker lies in memory that outlives the process but not the boot, outside the data directory.
 // It holds the digest of the log, and one record for each group. A record that exists is current:
 // its writer stores it before sending anything that depends on it. Any record may be lost at any time.
-// No method makes a system call, because acknowledgements wait for them. See docs/internals/recovery.md.
+// No method that stores a record makes a system call, because acknowledgements wait for them. See docs/internals/recovery.md.
 package restartmarker
 
 import (
@@ -17,6 +17,7 @@ import (
 )
 
 // A marker is a sequence of cells: the header, the log's, the control group's, one for each partition, and those of the archive's frontier.
+// Partitions that are added later follow in blocks, each with one cell of the frontier and those of its partitions, so no cell ever moves.
 // The header begins with the SHA-256 of formatName and the owner, and its second slot has the counts of gateway calls. Every other cell has two slots.
 // A slot is: checksum (4), length (2), record. It is empty if the length is 0.
 const (
@@ -44,27 +45,60 @@ type Marker struct {
 	mutex sync.Mutex
 	// region is nil after Close.
 	region []byte
+	// initialCount is the number of partitions before the blocks.
+	initialCount int
+	grow         func(byteCount int) []byte
 }
 
-// GetSize returns the size in bytes of a marker for partitionCount partitions.
+// GetSize returns the size in bytes of a marker for the partitionCount partitions with which a cluster is created.
 func GetSize(partitionCount int) int {
-	return (firstPartitionCell + partitionCount + (partitionCount+PartitionsPerFrontierRecord-1)/PartitionsPerFrontierRecord) * cellBytes
+	return (firstPartitionCell + partitionCount + countFrontierRecords(partitionCount)) * cellBytes
 }
 
-// getFirstFrontierCell reverses GetSize.
-func getFirstFrontierCell(region []byte) int {
-	cellCount := len(region) / cellBytes
-	return cellCount - (cellCount-firstPartitionCell+PartitionsPerFrontierRecord)/(PartitionsPerFrontierRecord+1)
+// GetGrownSize returns the size in bytes of a marker for initialCount partitions that has grown to partitionCount.
+func GetGrownSize(initialCount, partitionCount int) int {
+	if partitionCount <= initialCount {
+		return GetSize(initialCount)
+	}
+	return getBlockCell(initialCount, countFrontierRecords(partitionCount)) * cellBytes
 }
 
-// Open returns the marker in region, which it empties unless it was last opened
-// by owner and is still valid. owner must name the boot, the cluster and the node.
+func countFrontierRecords(partitionCount int) int {
+	return (partitionCount + PartitionsPerFrontierRecord - 1) / PartitionsPerFrontierRecord
+}
+
+// getBlockCell returns the first cell of the block for the frontier's record at recordIndex.
+func getBlockCell(initialCount, recordIndex int) int {
+	return GetSize(initialCount)/cellBytes + (recordIndex-initialCount/PartitionsPerFrontierRecord)*(1+PartitionsPerFrontierRecord)
+}
+
+// Open returns the marker in region, which has a size from GetSize and cannot grow. See OpenGrowing.
 func Open(region []byte, owner string) *Marker {
+	cellCount := len(region)/cellBytes - firstPartitionCell
+	return OpenGrowing(region, owner, cellCount-(cellCount+PartitionsPerFrontierRecord)/(PartitionsPerFrontierRecord+1), nil)
+}
+
+// OpenGrowing returns the marker in region, which it empties unless it was last opened by owner and is still valid.
+// owner must name the boot, the cluster and the node. region must be all that earlier processes have used, or one of
+// their records could outlive its time. grow returns region with zeros appended, or nil if there is no memory.
+func OpenGrowing(region []byte, owner string, initialCount int, grow func(byteCount int) []byte) *Marker {
 	if header := sha256.Sum256([]byte(formatName + owner)); !bytes.HasPrefix(region, header[:]) {
 		clear(region)
 		copy(region, header[:])
 	}
-	return &Marker{region: region}
+	return &Marker{region: region, initialCount: initialCount, grow: grow}
+}
+
+// Grow makes room for partitionCount partitions, and is the only method that may make a system call.
+// A group without room has no record, so its replica rejoins after a restart.
+func (m *Marker) Grow(partitionCount int) {
+	m.useRegion(func(region []byte) {
+		if byteCount := GetGrownSize(m.initialCount, partitionCount); byteCount > len(region) && m.grow != nil {
+			if grown := m.grow(byteCount); grown != nil {
+				m.region = grown
+			}
+		}
+	})
 }
 
 // Invalidate makes the next Open find an empty marker, whatever is stored until then.
@@ -104,26 +138,24 @@ func (m *Marker) VerifyLog(digest uint64) (isMismatch bool) {
 
 // LoadGroup returns a copy of the record of group id, or nil.
 func (m *Marker) LoadGroup(id group.ID) (record []byte) {
-	m.useRegion(func(region []byte) { record = bytes.Clone(getGroupCell(region, id).loadRecord()) })
+	m.useRegion(func([]byte) { record = bytes.Clone(m.getGroupCell(id).loadRecord()) })
 	return record
 }
 
 // StoreGroup replaces the record of group id. An empty record erases it.
 func (m *Marker) StoreGroup(id group.ID, record []byte) {
-	m.useRegion(func(region []byte) { getGroupCell(region, id).storeRecord(record) })
+	m.useRegion(func([]byte) { m.getGroupCell(id).storeRecord(record) })
 }
 
 // LoadFrontier returns a copy of the frontier's record at index, or nil.
 func (m *Marker) LoadFrontier(index int) (record []byte) {
-	m.useRegion(func(region []byte) {
-		record = bytes.Clone(getCell(region, getFirstFrontierCell(region)+index).loadRecord())
-	})
+	m.useRegion(func([]byte) { record = bytes.Clone(m.getFrontierCell(index).loadRecord()) })
 	return record
 }
 
 // StoreFrontier replaces the frontier's record at index. Unlike a group's, that record may be out of date.
 func (m *Marker) StoreFrontier(index int, record []byte) {
-	m.useRegion(func(region []byte) { getCell(region, getFirstFrontierCell(region)+index).storeRecord(record) })
+	m.useRegion(func([]byte) { m.getFrontierCell(index).storeRecord(record) })
 }
 
 // LoadCalls returns a copy of the record of gateway calls, or nil.
@@ -159,11 +191,22 @@ func getCell(region []byte, index int) cell {
 	return region[index*cellBytes:][:cellBytes]
 }
 
-func getGroupCell(region []byte, id group.ID) cell {
-	if id == group.ControlID {
-		return getCell(region, controlCell)
+func (m *Marker) getGroupCell(id group.ID) cell {
+	switch partition := int(id); {
+	case id == group.ControlID:
+		return getCell(m.region, controlCell)
+	case partition < m.initialCount:
+		return getCell(m.region, firstPartitionCell+partition)
+	default:
+		return getCell(m.region, getBlockCell(m.initialCount, partition/PartitionsPerFrontierRecord)+1+partition%PartitionsPerFrontierRecord)
 	}
-	return getCell(region[:getFirstFrontierCell(region)*cellBytes], firstPartitionCell+int(id))
+}
+
+func (m *Marker) getFrontierCell(index int) cell {
+	if index < countFrontierRecords(m.initialCount) {
+		return getCell(m.region, firstPartitionCell+m.initialCount+index)
+	}
+	return getCell(m.region, getBlockCell(m.initialCount, index))
 }
 
 func (c cell) loadRecord() []byte {

@@ -114,3 +114,37 @@ func TestMarkerWithoutAFrontierKeepsItsRecordsWhenItGrows(t *testing.T) {
 	require.Len(t, region, GetSize(2))
 	require.Equal(t, "partition", loadPartition(region, owner, 7))
 }
+
+func TestGrowthMovesNoRecord(t *testing.T) {
+	const partitionCount = 40
+	for _, initialCount := range []int{1, 7, 8, 9, 16} {
+		region := make([]byte, GetSize(initialCount))
+		open := func() *Marker {
+			return OpenGrowing(region, owner, initialCount, func(byteCount int) []byte {
+				region = append(region, make([]byte, byteCount-len(region))...)
+				return region
+			})
+		}
+		m := open()
+		m.VerifyLog(7)
+		m.StoreGroup(partitionCount-1, []byte("no room"))
+		require.Nil(t, m.LoadGroup(partitionCount-1))
+		for id := range group.ID(partitionCount) {
+			m.Grow(int(id) + 1)
+			m.StoreGroup(id, []byte{'g', byte(id)})
+			m.StoreFrontier(int(id)/PartitionsPerFrontierRecord, []byte{'f', byte(id / PartitionsPerFrontierRecord)})
+		}
+		m = open()
+		m.VerifyLog(7)
+		for id := range group.ID(partitionCount) {
+			require.Equal(t, []byte{'g', byte(id)}, m.LoadGroup(id), "initial count %d", initialCount)
+			require.Equal(t, []byte{'f', byte(id / PartitionsPerFrontierRecord)}, m.LoadFrontier(int(id)/PartitionsPerFrontierRecord))
+		}
+		// A build without growth finds its records in the same cells.
+		fixed := Open(region[:GetSize(initialCount)], owner)
+		require.Equal(t, []byte{'g', byte(initialCount - 1)}, fixed.LoadGroup(group.ID(initialCount-1)))
+		require.Equal(t, []byte{'f', 0}, fixed.LoadFrontier(0))
+		m.VerifyLog(9)
+		require.Nil(t, m.LoadGroup(partitionCount-1))
+	}
+}

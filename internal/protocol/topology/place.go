@@ -149,7 +149,7 @@ func (p *planner) correctPlacement() {
 // either count.
 func PlaceReplicas(cluster *config.Cluster, replicaCount, controlReplicaCount int) {
 	t := ConvertConfig(cluster)
-	p, partitionCount := newPlacer(t, acceptAnyNode), cluster.Placement.GetPartitionCount()
+	p, partitionCount := newPlacer(t, acceptAnyNode), cluster.GetTotalPartitionCount()
 	for index, placement := range t.Groups {
 		count := replicaCount
 		if index == partitionCount {

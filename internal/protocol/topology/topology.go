@@ -27,10 +27,13 @@ func ConvertConfig(cluster *config.Cluster) *wire.Topology {
 		t.Nodes = append(t.Nodes, &wire.TopologyNode{Id: uint32(peer.ID), Url: peer.URL, Zone: peer.Zone, LeaderRank: cluster.GetZoneRank(peer.Zone)})
 	}
 	slices.SortFunc(t.Nodes, func(a, b *wire.TopologyNode) int { return cmp.Compare(a.Id, b.Id) })
-	partitionCount := cluster.Placement.GetPartitionCount()
+	partitionCount := cluster.GetTotalPartitionCount()
 	for index := range partitionCount + 1 {
 		replicas := EncodeNodeIDs(cluster.GetReplicas(GetGroupID(index, partitionCount)))
 		t.Groups = append(t.Groups, &wire.GroupPlacement{Replicas: replicas, Target: slices.Clone(replicas)})
+	}
+	for _, spare := range t.Groups[cluster.Placement.GetPartitionCount():partitionCount] {
+		spare.State = wire.GroupState_GROUP_STATE_SPARE
 	}
 	return t
 }

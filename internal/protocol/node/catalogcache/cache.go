@@ -41,8 +41,8 @@ type Cache struct {
 	Router group.Service
 	// Save keeps a catalog across a restart.
 	Save func(encoded []byte)
-	// OnTopology precedes the publication of each catalog.
-	OnTopology func(*wire.Topology)
+	// OnCatalog precedes the publication of each catalog.
+	OnCatalog func(*wire.Catalog)
 
 	// current and waiterCount are safe for concurrent use.
 	current     atomic.Pointer[catalog.Catalog]
@@ -91,7 +91,7 @@ func (k *Cache) Adopt(encoded []byte) bool {
 		return false
 	}
 	k.encoded = encoded
-	k.OnTopology(source.Topology)
+	k.OnCatalog(source)
 	k.current.Store(compiled)
 	return true
 }

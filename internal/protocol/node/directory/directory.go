@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/backup/export"
 	"github.com/nivara-health/quorate/internal/protocol/control"
 	"github.com/nivara-health/quorate/internal/protocol/partition"
@@ -20,8 +21,13 @@ import (
 // Entry is what a node knows about one group. It is safe for concurrent use.
 type Entry struct {
 	ID group.ID
-	// Index is that of the entry in its directory.
-	Index     int
+	// Cluster has the group's founding membership. Founders is empty if this node has joined after the group's creation.
+	Cluster  *config.Cluster
+	Founders []group.NodeID
+	// IsFounding is true until an added partition may exchange messages, and then never again.
+	// IsStored is true once its hosted replica has durably been created, or needs no creation.
+	IsFounding, IsStored atomic.Bool
+
 	Placement atomic.Pointer[wire.GroupPlacement]
 	// Hosted is nil until this node starts a replica, and then never changes.
 	Hosted           atomic.Pointer[Hosted]
@@ -95,40 +101,68 @@ func (e *Entry) hasMissedColdStart() bool {
 	return recovery.IsInLaterRound(e.claimedTerm.Load(), e.Status.Load().Term)
 }
 
-// Directory lists the partitions in order, then the control group.
-type Directory []*Entry
-
-// New returns a directory without placements, leaders or replicas.
-func New(partitionCount int) Directory {
-	var entries Directory
-	addEntry := func(id group.ID) {
-		entry := &Entry{ID: id, Index: len(entries)}
-		entry.Status.Store(&group.Status{})
-		entries = append(entries, entry)
-	}
-	for partition := range partitionCount {
-		addEntry(group.ID(partition))
-	}
-	addEntry(group.ControlID)
-	return entries
+// IsSpare reports whether the group is a partition outside the placement table.
+func (e *Entry) IsSpare() bool {
+	return e.Placement.Load().GetState() != wire.GroupState_GROUP_STATE_SERVING
 }
 
+// Directory lists the groups. It only grows, and is safe for concurrent use.
+type Directory struct {
+	// entries has the partitions in order, then the control group. Each addition replaces the slice.
+	entries atomic.Pointer[[]*Entry]
+}
+
+// New returns the groups of cluster's creation, without placements, leaders or replicas.
+func New(cluster *config.Cluster) *Directory {
+	partitionCount := cluster.GetTotalPartitionCount()
+	entries := make([]*Entry, partitionCount+1)
+	for index := range entries {
+		id := topology.GetGroupID(index, partitionCount)
+		entries[index] = newEntry(id, cluster, cluster.GetReplicas(id))
+	}
+	d := &Directory{}
+	d.entries.Store(&entries)
+	return d
+}
+
+func newEntry(id group.ID, cluster *config.Cluster, founders []group.NodeID) *Entry {
+	entry := &Entry{ID: id, Cluster: cluster, Founders: founders}
+	entry.Status.Store(&group.Status{})
+	return entry
+}
+
+// AddPartition adds the next partition. Only one goroutine may call it.
+func (d *Directory) AddPartition(cluster *config.Cluster, founders []group.NodeID, placement *wire.GroupPlacement) {
+	partitions := d.GetPartitions()
+	entry := newEntry(group.ID(len(partitions)), cluster, founders)
+	entry.Placement.Store(placement)
+	entry.IsFounding.Store(placement.State == wire.GroupState_GROUP_STATE_FOUNDING)
+	d.entries.Store(new(slices.Concat(partitions, []*Entry{entry, d.GetControl()})))
+}
+
+// GetGroups returns the partitions in order, then the control group.
+func (d *Directory) GetGroups() []*Entry { return *d.entries.Load() }
+
 // GetPartitions omits the control group.
-func (d Directory) GetPartitions() []*Entry { return d[:len(d)-1] }
+func (d *Directory) GetPartitions() []*Entry {
+	entries := d.GetGroups()
+	return entries[:len(entries)-1]
+}
 
 // GetControl returns the entry of the control group.
-func (d Directory) GetControl() *Entry { return d[len(d)-1] }
+func (d *Directory) GetControl() *Entry {
+	entries := d.GetGroups()
+	return entries[len(entries)-1]
+}
 
 // FindGroup returns nil if there is no such group.
-func (d Directory) FindGroup(id uint32) *Entry {
-	switch {
-	case id == uint32(group.ControlID):
+func (d *Directory) FindGroup(id uint32) *Entry {
+	if partitions := d.GetPartitions(); id < uint32(len(partitions)) {
+		return partitions[id]
+	} else if id == uint32(group.ControlID) {
 		return d.GetControl()
-	case id < uint32(len(d)-1):
-		return d[id]
-	default:
-		return nil
 	}
+	return nil
 }
 
 // Hosted is this node's replica of a group, with its application.
@@ -172,7 +206,7 @@ func DescribeGroup(id group.ID) string {
 }
 
 // FindLeaderIndex returns the index of the first of nodes that leads a partition, or 0.
-func (d Directory) FindLeaderIndex(nodes []group.NodeID) int {
+func (d *Directory) FindLeaderIndex(nodes []group.NodeID) int {
 	isLeader := map[group.NodeID]bool{}
 	for _, entry := range d.GetPartitions() {
 		isLeader[entry.GetLeader()] = true
@@ -181,18 +215,18 @@ func (d Directory) FindLeaderIndex(nodes []group.NodeID) int {
 }
 
 // ListHosted yields this node's replicas, in order of group.
-func (d Directory) ListHosted(yield func(*Hosted) bool) {
-	for _, entry := range d {
+func (d *Directory) ListHosted(yield func(*Hosted) bool) {
+	for _, entry := range d.GetGroups() {
 		if hosted := entry.Hosted.Load(); hosted != nil && !yield(hosted) {
 			return
 		}
 	}
 }
 
-// CountPartitionReplicas counts the hosted partitions that are not retired.
-func (d Directory) CountPartitionReplicas() (replicaCount int) {
+// CountPartitionReplicas counts the hosted partitions that are neither retired nor spares, which are idle.
+func (d *Directory) CountPartitionReplicas() (replicaCount int) {
 	for hosted := range d.ListHosted {
-		if hosted.Partition != nil && !hosted.Entry.IsRetired.Load() {
+		if hosted.Partition != nil && !hosted.Entry.IsRetired.Load() && !hosted.Entry.IsSpare() {
 			replicaCount++
 		}
 	}
@@ -200,7 +234,7 @@ func (d Directory) CountPartitionReplicas() (replicaCount int) {
 }
 
 // FindHosted returns nil if this node has no replica of the group.
-func (d Directory) FindHosted(id group.ID) *Hosted {
+func (d *Directory) FindHosted(id group.ID) *Hosted {
 	if entry := d.FindGroup(uint32(id)); entry != nil {
 		return entry.Hosted.Load()
 	}
@@ -208,7 +242,7 @@ func (d Directory) FindHosted(id group.ID) *Hosted {
 }
 
 // ListHoldingPartitions returns the partitions that this node leads with a payment hold.
-func (d Directory) ListHoldingPartitions() (partitions []group.ID) {
+func (d *Directory) ListHoldingPartitions() (partitions []group.ID) {
 	for hosted := range d.ListHosted {
 		if hosted.Partition != nil && hosted.Partition.IsHoldingPayments() {
 			partitions = append(partitions, hosted.Entry.ID)

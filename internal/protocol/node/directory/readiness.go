@@ -7,9 +7,12 @@ import "time"
 const startPeriod = 15 * time.Second
 
 // IsReady judges each hosted voter by its own state. A node that knows no leader at all is cut off, even if it has no vote.
-func (d Directory) IsReady(processAge time.Duration) bool {
+func (d *Directory) IsReady(processAge time.Duration) bool {
 	knowsLeader := false
-	for _, entry := range d {
+	for _, entry := range d.GetGroups() {
+		if entry.IsSpare() { // No request needs it.
+			continue
+		}
 		if entry.GetFailureReason() != "" { // The same entry halts all its replicas, whose nodes must still serve the other groups.
 			continue
 		}

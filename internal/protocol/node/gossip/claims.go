@@ -27,17 +27,29 @@ type claim struct {
 // claimList holds the claims to lead one group.
 type claimList []*claim
 
+// getClaims returns a pointer that is valid until the directory grows.
+func (g *Gossiper) getClaims(entry *directory.Entry) *claimList {
+	if entry.ID == group.ControlID {
+		return &g.controlClaims
+	}
+	if int(entry.ID) >= len(g.partitionClaims) {
+		g.partitionClaims = append(g.partitionClaims, make([]claimList, len(g.Directory.GetPartitions())-len(g.partitionClaims))...)
+	}
+	return &g.partitionClaims[entry.ID]
+}
+
 // recordClaim ignores a relayed copy that is no newer than the known one.
 func (g *Gossiper) recordClaim(source *nodepb.LeaderClaim, isRelayed bool) {
 	entry := g.Directory.FindGroup(source.Group)
 	if entry == nil || source.Node == uint32(g.NodeID) {
 		return
 	}
-	index := slices.IndexFunc(g.claims[entry.Index], func(known *claim) bool { return known.Node == source.Node })
+	claims := g.getClaims(entry)
+	index := slices.IndexFunc(*claims, func(known *claim) bool { return known.Node == source.Node })
 	if index < 0 {
-		index, g.claims[entry.Index] = len(g.claims[entry.Index]), append(g.claims[entry.Index], &claim{})
+		index, *claims = len(*claims), append(*claims, &claim{})
 	}
-	known := g.claims[entry.Index][index]
+	known := (*claims)[index]
 	if isRelayed && (source.Term < known.Term || source.Term == known.Term && source.Beat <= known.Beat) {
 		return
 	}
@@ -52,14 +64,15 @@ func (g *Gossiper) recordClaim(source *nodepb.LeaderClaim, isRelayed bool) {
 // expireClaims ends the claims for which isExpired is true.
 func (g *Gossiper) expireClaims(isExpired func(known *claim) bool) {
 	now := g.Loop.GetElapsed()
-	for _, entry := range g.Directory {
-		for _, known := range g.claims[entry.Index] {
+	for _, entry := range g.Directory.GetGroups() {
+		claims := g.getClaims(entry)
+		for _, known := range *claims {
 			if !known.isExpired && isExpired(known) {
 				known.isExpired = true
 				g.selectLeader(entry)
 			}
 		}
-		g.claims[entry.Index] = slices.DeleteFunc(g.claims[entry.Index], func(known *claim) bool { return known.isExpired && now-known.updatedAt > claimRetention })
+		*claims = slices.DeleteFunc(*claims, func(known *claim) bool { return known.isExpired && now-known.updatedAt > claimRetention })
 	}
 }
 
@@ -74,7 +87,7 @@ func (l claimList) findBestClaim() (best *nodepb.LeaderClaim) {
 }
 
 func (g *Gossiper) selectLeader(entry *directory.Entry) {
-	best := g.claims[entry.Index].findBestClaim()
+	best := g.getClaims(entry).findBestClaim()
 	hasChanged := entry.SetClaim(group.NodeID(best.GetNode()), best.GetTerm(), best.GetIsFenced())
 	if best != nil {
 		g.publishClaims(group.NodeID(best.Node), []*nodepb.LeaderClaim{best})
@@ -95,7 +108,7 @@ func (g *Gossiper) selectLeader(entry *directory.Entry) {
 func (g *Gossiper) relayLeaderChanges() {
 	changes := &nodepb.LeaderChanges{}
 	for _, entry := range g.changedGroups {
-		if best := g.claims[entry.Index].findBestClaim(); best != nil {
+		if best := g.getClaims(entry).findBestClaim(); best != nil {
 			changes.Claims = append(changes.Claims, best)
 		}
 	}
@@ -108,8 +121,8 @@ func (g *Gossiper) relayLeaderChanges() {
 
 // listRelayedClaims returns nothing in a cluster whose nodes all hear each other directly.
 func (g *Gossiper) listRelayedClaims() (claims []*nodepb.LeaderClaim) {
-	for _, entry := range g.Directory {
-		if best := g.claims[entry.Index].findBestClaim(); best != nil && g.isRelaying {
+	for _, entry := range g.Directory.GetGroups() {
+		if best := g.getClaims(entry).findBestClaim(); best != nil && g.isRelaying {
 			claims = append(claims, best)
 		}
 	}

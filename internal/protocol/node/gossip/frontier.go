@@ -21,7 +21,7 @@ func (g *Gossiper) encodeFrontier() []byte {
 	for _, id := range g.Frontier.TakeChanges() {
 		g.repeatEndBeats[id] = g.beat + uint64(min(getGossipCycle(len(g.peers))/Interval, maxRepeatCount))
 	}
-	partitionCount := len(g.repeatEndBeats)
+	partitionCount := len(g.Directory.GetPartitions())
 	repairOffset, repairCount := g.Loop.GetRandom().IntN(partitionCount), max(partitionCount/repairDivisor, minRepairCount)
 	return g.Frontier.ListPositions(func(id group.ID) bool {
 		return g.beat < g.repeatEndBeats[id] || (int(id)+repairOffset)%partitionCount < repairCount

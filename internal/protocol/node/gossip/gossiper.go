@@ -44,10 +44,12 @@ type Config struct {
 	NodeID    group.NodeID
 	Loop      loop.Loop
 	Network   network.Network
-	Directory directory.Directory
+	Directory *directory.Directory
 	Guard     *clockguard.Guard
 	Catalogs  *catalogcache.Cache
 	Frontier  *checkpoint.Frontier
+	// ServingPartitionCount is that of the placement table. Clients learn of no other partition's leader.
+	ServingPartitionCount int
 	// RoundTrips is written by the gossiper only.
 	RoundTrips *roundtrip.Table
 	// OwnRetention is the dedup retention of this node's config.
@@ -86,15 +88,16 @@ type Gossiper struct {
 	links         linkTracker
 	// triggerBroadcast sends a heartbeat to every peer.
 	triggerBroadcast func()
-	// claims is indexed like directory.
-	claims []claimList
+	// partitionClaims is indexed by partition.
+	partitionClaims []claimList
+	controlClaims   claimList
 	// changedGroups have a new leader, and wait for relayLeaderChanges.
 	changedGroups []*directory.Entry
 	// restartCount counts the calls of AnnounceRestart that have not been withdrawn.
 	restartCount int
 	restartPolls []*restartPoll
 	// repeatEndBeats has, for each partition, the first beat at which its last change of frontier is no longer repeated.
-	repeatEndBeats []uint64
+	repeatEndBeats map[group.ID]uint64
 
 	// Any goroutine may read the rest. peerArchiveLeaseExpiry is an uptime.
 	leaderTable            atomic.Pointer[wire.LeaderTable]
@@ -106,9 +109,8 @@ type Gossiper struct {
 
 // New returns a gossiper that sends nothing until its start.
 func New(config Config) *Gossiper {
-	partitionCount := len(config.Directory.GetPartitions())
-	g := &Gossiper{Config: config, claims: make([]claimList, len(config.Directory)), repeatEndBeats: make([]uint64, partitionCount)}
-	g.leaderTable.Store(wire.NewLeaderTable(partitionCount))
+	g := &Gossiper{Config: config, repeatEndBeats: map[group.ID]uint64{}}
+	g.leaderTable.Store(wire.NewLeaderTable(config.ServingPartitionCount))
 	g.triggerBroadcast = loop.NewTrigger(g.Loop, func() { g.sendHeartbeats(len(g.peers)) })
 	return g
 }
@@ -168,7 +170,7 @@ func (g *Gossiper) sendHeartbeats(peerCount int) {
 	if g.GetArchiveCheckDuration != nil {
 		heartbeat.ArchiveCheckNanos = int64(g.GetArchiveCheckDuration())
 	}
-	for _, entry := range g.Directory {
+	for _, entry := range g.Directory.GetGroups() {
 		if status := entry.Status.Load(); status.Leading {
 			heartbeat.Claims = append(heartbeat.Claims, &nodepb.LeaderClaim{
 				Group: uint32(entry.ID), Term: status.Term, Node: uint32(g.NodeID), Beat: g.beat,

@@ -26,7 +26,7 @@ func (g *Gossiper) AnnounceRestart(done func(stayingNodes []group.NodeID)) {
 	g.Loop.Post(func() {
 		g.restartCount++
 		poll := &restartPoll{startUptime: g.GetUptime(), done: done}
-		for _, entry := range g.Directory {
+		for _, entry := range g.Directory.GetGroups() {
 			if entry.IsPlacedOn(g.NodeID) {
 				poll.awaitedNodes = append(poll.awaitedNodes, entry.GetReplicas()...)
 			}

@@ -3,12 +3,14 @@ package report
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/loop"
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/protocol/control"
 	"github.com/nivara-health/quorate/internal/protocol/node/catalogcache"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
@@ -25,8 +27,10 @@ type Reporter struct {
 	NodeID    group.NodeID
 	Loop      loop.Loop
 	Network   network.Network
-	Directory directory.Directory
+	Directory *directory.Directory
 	Catalogs  *catalogcache.Cache
+	// Signer may be nil.
+	Signer *audit.Signer
 	// ReadCPUUsage and ReadDiskUsage are those of node.Config.
 	ReadCPUUsage  func() topology.CPUUsage
 	ReadDiskUsage func() (dataBytes, freeBytes uint64)
@@ -94,7 +98,7 @@ func (r *Reporter) getSettledCatalog(id group.ID, term uint64) *nodepb.CatalogPo
 // not use between them. A new leader's first entry would otherwise wait for two TLS handshakes in turn.
 func (r *Reporter) openStandbyConnections() {
 	var peers []group.NodeID
-	for _, entry := range r.Directory {
+	for _, entry := range r.Directory.GetGroups() {
 		if entry.IsPlacedOn(r.NodeID) {
 			peers = append(peers, entry.GetReplicas()...)
 		}
@@ -114,7 +118,13 @@ func (r *Reporter) SendReport(load *nodepb.LoadReport) {
 		return
 	}
 	report := &nodepb.NodeReport{Load: load, BlocksRemoval: r.isRemovalBlocked.Load(), RoundTrips: r.listZoneRoundTrips(), PeerDelays: r.listPeerDelays()}
+	if r.Signer != nil {
+		report.VerifierKey = r.Signer.GetVerifierKey()
+	}
 	for hosted := range r.Directory.ListHosted {
+		if entry := hosted.Entry; entry.IsStored.Load() && entry.Placement.Load().GetState() == wire.GroupState_GROUP_STATE_FOUNDING {
+			report.FoundedPartitions = append(report.FoundedPartitions, uint32(entry.ID))
+		}
 		if status := hosted.Entry.Status.Load(); status.Leading && !status.ReplacingVoter {
 			report.Groups = append(report.Groups, &nodepb.GroupReport{
 				Group: uint32(hosted.Entry.ID), Term: status.Term,
@@ -136,12 +146,13 @@ func (r *Reporter) HandleReport(from group.NodeID, report *nodepb.NodeReport) {
 	for _, led := range report.Groups {
 		if entry := r.Directory.FindGroup(led.Group); entry != nil {
 			groups = append(groups, control.GroupReport{
-				Index: entry.Index, Term: led.Term,
+				ID: entry.ID, Term: led.Term,
 				SettledEpoch: led.SettledCatalog.GetEpoch(), SettledLogIndex: led.SettledCatalog.GetLogIndex(),
 				GroupReport: topology.GroupReport{Leader: uint32(from), Voters: led.Voters, CurrentNodes: led.CurrentNodes, CurrentNonVoter: led.CurrentNonVoter},
 			})
 		}
 	}
+	hosted.Control.RecordFounderReport(from, control.FounderReport{VerifierKey: strings.Clone(report.VerifierKey), FoundedPartitions: report.FoundedPartitions})
 	hosted.Control.RecordRoundTrips(from, decodeRoundTrips(report.RoundTrips), decodePeerDelays(report.PeerDelays))
 	hosted.Control.RecordReport(from, groups, r.decodeLoad(report.Load), report.BlocksRemoval)
 }

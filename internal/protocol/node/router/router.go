@@ -67,7 +67,7 @@ type Router struct {
 	nodeID    group.NodeID
 	loop      loop.Loop
 	network   network.Network
-	directory directory.Directory
+	directory *directory.Directory
 
 	inbox           atomic.Pointer[call]
 	isScanScheduled atomic.Bool
@@ -78,9 +78,8 @@ type Router struct {
 	// IsInMinority is true while the node hears from too few peers to wait for an election.
 	isInMinority atomic.Bool
 
-	calls []*call
-	// leaderless is indexed like directory.
-	leaderless           []leaderlessState
+	calls                []*call
+	leaderless           map[group.ID]*leaderlessState
 	isRetryScanScheduled bool
 	// attempts holds the forwarded attempts without a result, by tag. Tags begin
 	// at a random value, so that a response to an earlier process matches none.
@@ -100,9 +99,9 @@ type attempt struct {
 }
 
 // New returns a router that runs on routerLoop.
-func New(nodeID group.NodeID, routerLoop loop.Loop, network network.Network, groups directory.Directory) *Router {
+func New(nodeID group.NodeID, routerLoop loop.Loop, network network.Network, groups *directory.Directory) *Router {
 	r := &Router{nodeID: nodeID, loop: routerLoop, network: network, directory: groups, attempts: map[uint64]attempt{}}
-	r.leaderless = make([]leaderlessState, len(groups))
+	r.leaderless = map[group.ID]*leaderlessState{}
 	r.triggerForward = loop.NewTrigger(routerLoop, r.sendBatches)
 	routerLoop.Post(func() { r.lastTag = routerLoop.GetRandom().Uint64() })
 	return r
@@ -268,7 +267,7 @@ func (r *Router) advance(c *call, now time.Duration) {
 	case now >= c.deadline || now >= c.deadline-minorityMargin && r.isInMinority.Load() || c.outstandingCount == 0 && now >= c.holdDeadline:
 		requestExpiredStep.Record()
 		if leader == 0 && c.attemptCount == 0 {
-			r.leaderless[c.group.Index].endTime = now + holdTimeout
+			r.getLeaderlessState(c.group.ID).endTime = now + holdTimeout
 		}
 		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "%s did not answer node %s in time", directory.DescribeGroup(c.group.ID), r.nodeID))
 	case leader == 0 && !c.isLocalOnly && c.request.GetDeploy() == nil && r.isInMinority.Load():

@@ -10,6 +10,8 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/loop/simloop"
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/library/config"
+	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/protocol/node/directory"
 )
 
@@ -71,8 +73,8 @@ func newRouterFixture(t *testing.T, leader group.NodeID) *routerFixture {
 
 func (f *routerFixture) startNode(id group.NodeID) {
 	n := &scriptedNode{fixture: f, id: id}
-	groups := directory.New(2)
-	groups[0].Hosted.Store(&directory.Hosted{Service: n})
+	groups := directory.New(&config.Cluster{Placement: placement.Table{RootPartitionCount: 2}})
+	groups.FindGroup(0).Hosted.Store(&directory.Hosted{Service: n})
 	n.router = New(id, f.scheduler.NewProcess().NewLoop("router"), n, groups)
 	f.nodes[id] = n
 }
@@ -81,7 +83,7 @@ func (f *routerFixture) settle() { f.scheduler.RunFor(3 * scanInterval) }
 
 func (f *routerFixture) setLeader(leader group.NodeID) {
 	for _, n := range f.nodes[1:] {
-		n.router.directory[0].Status.Store(&group.Status{Leader: leader, CaughtUp: true})
+		n.router.directory.FindGroup(0).Status.Store(&group.Status{Leader: leader, CaughtUp: true})
 		n.router.NotifyLeaderChange()
 	}
 	f.settle()

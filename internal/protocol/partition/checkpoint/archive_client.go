@@ -15,6 +15,7 @@ import (
 // ArchiveClient is the blocking interface of ledger.Archive.
 type ArchiveClient interface {
 	WriteSegment(ctx context.Context, segment *auditlog.Segment, cluster *config.Cluster) error
+	CountPartitions(ctx context.Context) (int, error)
 	CompareEnd(ctx context.Context, end ledger.End, cluster *config.Cluster) (ledger.Comparison, error)
 	RecordAcceptedLoss(ctx context.Context, partition group.ID, epochID uint64, cluster *config.Cluster) error
 	FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error

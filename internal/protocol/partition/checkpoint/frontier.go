@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/session"
 )
 
@@ -13,7 +14,9 @@ import (
 // and nodes exchange them by gossip. After a restart, it has what FrontierSaver has stored, and each replica
 // publishes what its log has marked as archived. A Frontier is safe for concurrent use.
 type Frontier struct {
-	mutex sync.RWMutex
+	// servingCount is the partition count of the placement table. The slices grow with the positions of spares.
+	servingCount int
+	mutex        sync.RWMutex
 	// positions and isChanged are indexed by partition. Indexes are unpacked, and epoch 0 is an unknown position.
 	positions []session.Position
 	isChanged []bool
@@ -22,9 +25,17 @@ type Frontier struct {
 	suspensionCount     atomic.Uint64
 }
 
-// NewFrontier returns a Frontier in which every position is unknown.
-func NewFrontier(partitionCount int) *Frontier {
-	return &Frontier{positions: make([]session.Position, partitionCount), isChanged: make([]bool, partitionCount)}
+// NewFrontier returns a Frontier in which every position is unknown. Every sample waits for servingCount partitions.
+func NewFrontier(servingCount int) *Frontier {
+	return &Frontier{servingCount: servingCount, positions: make([]session.Position, servingCount), isChanged: make([]bool, servingCount)}
+}
+
+// getPosition returns an unknown position for a partition beyond positions.
+func getPosition(positions []session.Position, partition group.ID) session.Position {
+	if int(partition) < len(positions) {
+		return positions[partition]
+	}
+	return session.Position{}
 }
 
 // isCovered lets a later epoch cover all of an earlier one. An epoch is published only once
@@ -39,7 +50,10 @@ func (f *Frontier) PublishPositions(positions ...session.Position) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, position := range positions {
-		if id := position.Partition; int(id) < len(f.positions) && !isCovered(position, f.positions[id]) {
+		if id := position.Partition; id < config.MaxTotalPartitionCount && !isCovered(position, getPosition(f.positions, id)) {
+			for int(id) >= len(f.positions) {
+				f.positions, f.isChanged = append(f.positions, session.Position{}), append(f.isChanged, false)
+			}
 			if previous := f.positions[id]; previous.Epoch == position.Epoch {
 				f.publishedEntryCount.Add(position.Index - previous.Index)
 			}
@@ -54,13 +68,13 @@ func (f *Frontier) SuspendDeferral() { f.suspensionCount.Add(1) }
 
 func (f *Frontier) countPublishedEntries() uint64 { return f.publishedEntryCount.Load() }
 
-func (f *Frontier) countPartitions() int { return len(f.positions) }
+func (f *Frontier) countPartitions() int { return f.servingCount }
 
 // CoversPosition reports whether the archive is known to hold the ledger up to position, whose index may be packed.
 func (f *Frontier) CoversPosition(position session.Position) bool {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
-	return isCovered(position, f.positions[position.Partition])
+	return isCovered(position, getPosition(f.positions, position.Partition))
 }
 
 // deleteCovered is slices.DeleteFunc with CoversPosition.
@@ -68,7 +82,7 @@ func (f *Frontier) deleteCovered(positions []session.Position) []session.Positio
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
 	return slices.DeleteFunc(positions, func(position session.Position) bool {
-		return isCovered(position, f.positions[position.Partition])
+		return isCovered(position, getPosition(f.positions, position.Partition))
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/session"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 )
@@ -38,7 +39,7 @@ func NewFrontierSaver(frontier *Frontier, stored []byte, marker *restartmarker.M
 	positions, _ := session.Decode(stored) // A malformed value has none.
 	frontier.PublishPositions(positions...)
 	saved := frontier.copyPositions()
-	for index := 0; index*restartmarker.PartitionsPerFrontierRecord < len(saved); index++ {
+	for index := 0; index*restartmarker.PartitionsPerFrontierRecord < config.MaxTotalPartitionCount; index++ {
 		positions, _ = session.Decode(marker.LoadFrontier(index))
 		frontier.PublishPositions(positions...)
 	}
@@ -50,7 +51,7 @@ func (s *FrontierSaver) UpdateMarker() {
 	current := s.frontier.copyPositions()
 	for first := 0; first < len(current); first += restartmarker.PartitionsPerFrontierRecord {
 		end := min(first+restartmarker.PartitionsPerFrontierRecord, len(current))
-		if !slices.Equal(current[first:end], s.marked[first:end]) {
+		if !slices.Equal(current[first:end], s.marked[min(first, len(s.marked)):min(end, len(s.marked))]) {
 			known := slices.DeleteFunc(slices.Clone(current[first:end]), func(position session.Position) bool { return position.Epoch == 0 })
 			s.marker.StoreFrontier(first/restartmarker.PartitionsPerFrontierRecord, session.Vector(known).Encode())
 		}
@@ -71,7 +72,7 @@ func (s *FrontierSaver) SaveIfSettled(now time.Duration) {
 	}
 	current, hasSettled := s.frontier.copyPositions(), false
 	for index, position := range current {
-		hasSettled = hasSettled || position == s.sampled[index] && position != s.saved[index]
+		hasSettled = hasSettled || position == getPosition(s.sampled, group.ID(index)) && position != getPosition(s.saved, group.ID(index))
 	}
 	if s.sampled, s.sampleTime = current, now; hasSettled && now >= s.nextSaveTime {
 		s.nextSaveTime = now + minSaveInterval

@@ -98,18 +98,21 @@ func (s *Sampler) acceptsSample() bool {
 	return count < maxSampleCount/2 || count < maxSampleCount && s.released.releaseTime-s.queue[count-1].releaseTime >= sparseSampleInterval
 }
 
-// listRequiredPositions returns a position of every other partition. One that summary does not name must have
+// listRequiredPositions returns a position of every other partition that serves. One that summary does not name must have
 // published anything, and so its first entry with output commit: earlier releases logged acknowledgements without positions.
 func (s *Sampler) listRequiredPositions(summary *core.Summary) []session.Position {
-	required := make([]session.Position, len(s.frontier.positions))
+	required := make([]session.Position, s.frontier.servingCount)
 	for index := range required {
 		required[index] = session.Position{Partition: group.ID(index), Epoch: 1}
 	}
 	for _, position := range summary.GetPositions() {
-		required[position.Partition] = position
+		if int(position.Partition) < s.frontier.servingCount {
+			required[position.Partition] = position
+		} else {
+			required = append(required, position)
+		}
 	}
-	ownPartition := int(summary.Position.Partition)
-	return slices.Delete(required, ownPartition, ownPartition+1)
+	return slices.DeleteFunc(required, func(position session.Position) bool { return position.Partition == summary.Position.Partition })
 }
 
 // GetLag returns how long the oldest unstable sample has waited, or 0.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 )
 
@@ -47,8 +48,9 @@ func GetPath(directory, clusterID string, nodeID group.NodeID) string {
 type File struct {
 	Marker *restartmarker.Marker
 
-	file         *os.File
-	region       []byte
+	file *os.File
+	// mapping has the greatest size of a marker. Only the pages that the file has may be accessed.
+	mapping      []byte
 	stopTouching chan struct{}
 	toucher      sync.WaitGroup
 }
@@ -64,12 +66,18 @@ func Open(path, bootID string, partitionCount int) (*File, error) {
 		return nil, err
 	}
 	f := &File{file: file, stopTouching: make(chan struct{})}
-	if err := f.mapRegion(restartmarker.GetSize(partitionCount)); err != nil {
+	region, err := f.mapRegion(restartmarker.GetSize(partitionCount), restartmarker.GetGrownSize(partitionCount, config.MaxTotalPartitionCount))
+	if err != nil {
 		// This process will change the node's state without a marker, so no later one may trust the file.
 		_, writeErr := file.WriteAt(make([]byte, restartmarker.HeaderBytes), 0)
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), writeErr, file.Close())
 	}
-	f.Marker = restartmarker.Open(f.region, bootID+"\n"+filepath.Base(path))
+	f.Marker = restartmarker.OpenGrowing(region, bootID+"\n"+filepath.Base(path), partitionCount, func(size int) []byte {
+		if f.resizeFile(size) != nil {
+			return nil
+		}
+		return f.mapping[:size]
+	})
 	f.touchFile()
 	f.toucher.Go(f.touchPeriodically)
 	return f, nil
@@ -102,25 +110,37 @@ func deleteOldFiles(directory string) {
 	}
 }
 
-func (f *File) mapRegion(size int) (err error) {
-	descriptor := int(f.file.Fd())
-	if err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return ErrLocked
+// mapRegion returns the whole file, with minSize to maxSize bytes.
+func (f *File) mapRegion(minSize, maxSize int) (region []byte, err error) {
+	if err := unix.Flock(int(f.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, ErrLocked
 	} else if err != nil {
-		return fmt.Errorf("lock: %w", err)
+		return nil, fmt.Errorf("lock: %w", err)
 	}
-	// A store to a page that a full tmpfs cannot allocate would raise SIGBUS.
-	if err := errors.Join(f.file.Truncate(int64(size)), allocateFile(descriptor, size)); err != nil {
-		return fmt.Errorf("allocate %d bytes: %w", size, err)
+	info, err := f.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size := min(max(int(info.Size()), minSize), maxSize)
+	if err := f.resizeFile(size); err != nil {
+		return nil, fmt.Errorf("allocate %d bytes: %w", size, err)
 	}
 	// The runtime writes its crash report at the file's offset, 0, and so overwrites the header.
 	if err := debug.SetCrashOutput(f.file, debug.CrashOptions{}); err != nil {
+		return nil, err
+	}
+	if f.mapping, err = mapFile(f.file, maxSize); err != nil {
+		return nil, errors.Join(fmt.Errorf("map %d bytes: %w", maxSize, err), debug.SetCrashOutput(nil, debug.CrashOptions{}))
+	}
+	return f.mapping[:size], nil
+}
+
+// resizeFile allocates first: a store to a page that a full tmpfs cannot allocate would raise SIGBUS.
+func (f *File) resizeFile(size int) error {
+	if err := allocateFile(int(f.file.Fd()), size); err != nil {
 		return err
 	}
-	if f.region, err = mapFile(f.file, size); err != nil {
-		return errors.Join(fmt.Errorf("map %d bytes: %w", size, err), debug.SetCrashOutput(nil, debug.CrashOptions{}))
-	}
-	return nil
+	return f.file.Truncate(int64(size))
 }
 
 // mapFile opens locked again. A mapping keeps the lock of its descriptor, and the
@@ -157,5 +177,5 @@ func (f *File) Close() error {
 	close(f.stopTouching)
 	f.toucher.Wait()
 	f.Marker.Close()
-	return errors.Join(debug.SetCrashOutput(nil, debug.CrashOptions{}), unix.Munmap(f.region), f.file.Close())
+	return errors.Join(debug.SetCrashOutput(nil, debug.CrashOptions{}), unix.Munmap(f.mapping), f.file.Close())
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/library/config"
 )
 
 const pathVariable, endVariable = "QUORATE_TEST_MARKER_PATH", "QUORATE_TEST_MARKER_END"
@@ -94,5 +96,17 @@ func TestOpenRefusesAnUnsuitableDirectory(t *testing.T) {
 	if directory := t.TempDir(); checkMemoryFileSystem(directory) != nil {
 		_, err = Open(GetPath(filepath.Join(directory, "markers"), "cluster", 1), "boot", 1)
 		require.ErrorContains(t, err, "expected tmpfs")
+	}
+}
+
+func TestGrownFileKeepsItsRecords(t *testing.T) {
+	path := createPath(t)
+	for _, expected := range []string{"", "record"} {
+		file, err := Open(path, "boot", 3)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(file.Marker.LoadGroup(config.MaxTotalPartitionCount-1)))
+		file.Marker.Grow(config.MaxTotalPartitionCount)
+		file.Marker.StoreGroup(config.MaxTotalPartitionCount-1, []byte("record"))
+		require.NoError(t, file.Close())
 	}
 }
