@@ -30,14 +30,17 @@ type loadedCluster struct {
 }
 
 func startLoadedCluster(t *testing.T) *loadedCluster {
-	c := &loadedCluster{t: t, loadErr: make(chan error, 1)}
-	c.Cluster = startLocalCluster(t, localcluster.Options{
+	return startLoadOn(t, localcluster.Options{
 		PartitionCount: 4,
 		ConfigureNode: func(node *config.Node) {
 			node.LogBytes = config.MinLogBytes
 			localcluster.EnableFaultFiles(node)
 		},
 	})
+}
+
+func startLoadOn(t *testing.T, options localcluster.Options) *loadedCluster {
+	c := &loadedCluster{Cluster: startLocalCluster(t, options), t: t, loadErr: make(chan error, 1)}
 	c.run = setUpWorkload(t, c.Client, workloadSize{providerCount: 100, memberCount: 1000, readShare: 0.05})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*waitTimeout)
 	t.Cleanup(cancel)

@@ -204,7 +204,7 @@ func (l *archiveLocations) requireEqualLocations() {
 		})
 		// A location may have a segment, its pack, or both.
 		location := ledger.NewArchive(quorumstore.NewUnchecked(blobstore.NewWithBackend(backend, faultstore.GetKeys)))
-		for partition := range group.ID(l.cluster.Placement.GetPartitionCount()) {
+		for partition := range l.getPartitionLimit() {
 			segmentNames, err := location.ListSegmentNames(context.Background(), partition)
 			l.require(err == nil, "list the segments of location %d: %v", index, err)
 			names = append(names, segmentNames...)

@@ -38,7 +38,7 @@ func ListCounterNames() []string {
 	names = append(names, listRegionCounterNames()...)
 	names = append(names, purchaseCounterNames...)
 	names = append(append(names, expiryCounterNames...), achCounterNames...)
-	names = append(names, indexCounterNames...)
+	names = append(append(names, indexCounterNames...), spareCounterNames...)
 	names = append(append(names, jobCounterNames...), listCombinedSeedCounterNames()...)
 	for _, f := range faults {
 		names = append(names, faultCounterPrefix+f.name)

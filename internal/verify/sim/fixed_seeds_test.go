@@ -55,6 +55,7 @@ func listSeedRanges() []*seedRange {
 		{firstSeed: firstProcedureSeed, interval: 1, minCount: 16, searchCount: 4, counterNames: listProcedureCounterNames()},
 		{firstSeed: firstRestoreSeed, interval: restoreSeedInterval, minCount: 6, searchCount: 4, counterNames: slices.Concat(restoreCounterNames, restoreStepNames)},
 		{firstSeed: firstFeedSeed, interval: feedSeedPeriod, minCount: 10, searchCount: 4, counterNames: feedCounterNames},
+		{firstSeed: firstSpareSeed, interval: 1, minCount: 4, searchCount: 2, counterNames: spareCounterNames},
 		{firstSeed: firstCallSeed, interval: 1, minCount: 8, searchCount: 4, counterNames: []string{counterCalleeReplaced}},
 		{firstSeed: firstRefundSeed, interval: 1, minCount: 2},
 		{firstSeed: firstReferenceSeed, interval: referenceSeedInterval, minCount: 8},

@@ -187,7 +187,7 @@ func (m *machine) startProcess() {
 	}
 	store, err := storage.Open(storage.Options{
 		Disk: m.disk, Runtime: process, Logger: logger, OnFault: reportFault, Limits: storage.GetSmallLimits(),
-		RestartMarker: restartmarker.Open(m.markerRegion, m.id.String()), IsEntryMemoryFull: m.isEntryMemoryFull,
+		RestartMarker: m.openRestartMarker(s.cluster.GetTotalPartitionCount()), IsEntryMemoryFull: m.isEntryMemoryFull,
 	})
 	if err == nil {
 		m.verifyStateHashes()
@@ -298,7 +298,7 @@ func (m *machine) resumeProcess() {
 
 // updateDamage ends the damage once every replica has caught up.
 func (m *machine) updateDamage() {
-	if m.node != nil && !m.hasLatentCorruption && m.hostsAllItsVotes() && !slices.ContainsFunc(m.node.ListReplicas(), m.simulation.regions.isBehind) {
+	if m.node != nil && !m.hasLatentCorruption && m.hostsAllItsVotes() && m.hostsAllItsSpares() && !slices.ContainsFunc(m.node.ListReplicas(), m.simulation.regions.isBehind) {
 		m.damage = damageNone
 	}
 }

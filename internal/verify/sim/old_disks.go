@@ -27,7 +27,7 @@ type archivedHistory struct {
 // expectHaltsBehindArchive follows a rollback of all disks. From then on, the operator accepts each loss that halts a replica.
 func (o *operator) expectHaltsBehindArchive() {
 	o.archivedHistory = archivedHistory{map[group.ID]*ledger.Lineage{}, map[group.ID]bool{}}
-	for partition := range group.ID(o.cluster.Placement.GetPartitionCount()) {
+	for partition := range o.getPartitionLimit() {
 		o.archivedHistory.lineages[partition], _ = o.archive.ReadLineage(context.Background(), partition, 0) // It may have none.
 	}
 	o.acceptDataLosses()

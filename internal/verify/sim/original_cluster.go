@@ -10,7 +10,6 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/protocol/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/protocol/node"
-	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/storage"
 )
 
@@ -85,7 +84,7 @@ func (o *originalCluster) startNode(m *machine, mount *archiveMount) {
 	reportFault := func(error) { s.Schedule(0, stop) }
 	store, err := storage.Open(storage.Options{
 		Disk: m.disk, Runtime: process, Logger: logger, OnFault: reportFault, Limits: storage.GetSmallLimits(),
-		RestartMarker: restartmarker.Open(m.markerRegion, m.id.String()),
+		RestartMarker: m.openRestartMarker(o.cluster.GetTotalPartitionCount()),
 	})
 	if err == nil {
 		gateway, archive := simgateway.New(s.Scheduler), s.archive.newClient()

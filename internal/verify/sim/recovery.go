@@ -66,11 +66,20 @@ func (o *operator) forceRecovery() {
 			continue
 		}
 		for _, report := range m.node.ListReplicas() {
-			if report.Status.Leader == 0 && o.cluster.GetReplicas(report.Group)[0] == m.id {
+			if report.Status.Leader == 0 && o.isFirstReplica(m, report.Group) {
 				o.require(m.node.ForceRecovery(report.Group) == nil, "node %s refused to recover group %d", m.id, report.Group)
 			}
 		}
 	}
+}
+
+// isFirstReplica selects one machine of a group: its first founder or, for an added partition, the first of its target.
+func (o *operator) isFirstReplica(m *machine, id group.ID) bool {
+	if founders := o.cluster.GetReplicas(id); founders != nil {
+		return founders[0] == m.id
+	}
+	groups := o.findNewestTopology().GetGroups()
+	return int(id) < len(groups)-1 && groups[id].Target[0] == uint32(m.id)
 }
 
 func (s *simulation) getPartitionStatus(partition int) *wire.PartitionStatus {

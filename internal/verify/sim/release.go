@@ -60,7 +60,7 @@ func (m *machine) openCommittedMachine(partition group.ID) *core.Machine {
 
 func (m *machine) recordCommittedIndexes() {
 	indexes := m.simulation.release.committedIndexes
-	for partition := range group.ID(m.simulation.cluster.Placement.GetPartitionCount()) {
+	for partition := range m.simulation.getPartitionLimit() {
 		if overlay := m.getOverlay(partition); overlay != nil {
 			indexes[partition] = max(indexes[partition], overlay.GetState().GetApplied().Index)
 		}

@@ -46,7 +46,8 @@ func GetMode(seed uint64) Mode {
 	if isCombinedSeed(seed) {
 		return getCombination(seed).mode
 	}
-	if seed >= firstRestoreSeed && seed%restoreSeedInterval == 0 {
+	// A restore does not continue spares.
+	if seed >= firstRestoreSeed && seed%restoreSeedInterval == 0 && !isSpareSeed(seed) {
 		return ModeRestore
 	}
 	if isRegionSeed(seed) {
@@ -108,6 +109,7 @@ type simulation struct {
 	jobs      *jobWorkload
 	indexes   *indexWorkload
 	ach       *achWorkload
+	spares    *spareWorkload
 	release   *releaseHistory
 	outputs   *outputHistory
 	verifier  *verifier
@@ -135,6 +137,7 @@ func newSimulation(module *Module, seed uint64, logOutput io.Writer) *simulation
 	s.ach = &achWorkload{simulation: s}
 	s.indexes = &indexWorkload{simulation: s}
 	s.jobs = &jobWorkload{simulation: s}
+	s.spares = &spareWorkload{simulation: s}
 	s.logger = s.createLogger(logOutput)
 	return s
 }
@@ -204,6 +207,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	}
 	if isFeedSeed(seed) {
 		s.startFeedConsumers()
+	}
+	if isSpareSeed(seed) {
+		s.spares.addSpares()
 	}
 	if s.regions != nil {
 		s.regions.loseRegionsInTurn()

@@ -92,6 +92,7 @@ func (v *verifier) verifyPromises() {
 	v.expiry.verifyExpiry()
 	v.purchases.verifyPurchases()
 	v.indexes.verifyIndexes()
+	v.spares.verifySpares()
 }
 
 // verifyRoots compares the newest root, which covers every earlier position.
