@@ -95,9 +95,6 @@ func newMachine(config Config) *Machine {
 	return m
 }
 
-// GetLocator returns the partition's ID and placement table.
-func (m *Machine) GetLocator() *state.Locator { return &m.locator }
-
 // GetLineage returns the Lineage of m.
 func (m *Machine) GetLineage() *lineage.Lineage { return &m.lineage }
 

@@ -14,7 +14,7 @@ import (
 )
 
 func (p *testPartition) checkInvariants(store *kvtest.Store) error {
-	return invariants.Check(store, invariants.Memory{Status: p.GetStatus(), IsLocked: p.GetHolds().IsLocked, IsLocal: p.GetLocator().IsLocal})
+	return invariants.Check(store, invariants.Memory{Status: p.GetStatus(), IsLocked: p.GetHolds().IsLocked, IsLocal: p.locator.IsLocal})
 }
 
 // storeEditor changes a copy of a store, with valid checksums.

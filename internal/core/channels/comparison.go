@@ -77,10 +77,21 @@ func (t *Table) FindFirstUnconfirmedEpoch() uint64 {
 	return 0
 }
 
+// IsSpare reports whether this partition is outside the placement table. It then has no entities and no peers.
+func (t *Table) IsSpare() bool { return int(t.partition) >= t.locator.Placement.GetPartitionCount() }
+
+// GetChannelCount returns the number of partitions with which this one has a channel, itself included. They have the IDs below it.
+func (t *Table) GetChannelCount() int {
+	if t.IsSpare() {
+		return 0
+	}
+	return t.locator.Placement.GetPartitionCount()
+}
+
 // SummarizeComparisons follows each change of the epoch.
 func (t *Table) SummarizeComparisons() {
 	summary := comparisonSummary{}
-	for peer := range group.ID(t.locator.GetChannelCount()) {
+	for peer := range group.ID(t.GetChannelCount()) {
 		if stage := t.GetComparisonStage(peer); stage != StageConfirmed {
 			summary.unconfirmedPeers = append(summary.unconfirmedPeers, peer)
 			if stage == StageUncompared {

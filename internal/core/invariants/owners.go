@@ -15,7 +15,7 @@ func (c *checker) checkOwners() {
 		case family == nil:
 			c.require(false, "key prefix %q has no family", key[0])
 		case family.FindEntity != nil:
-			if entity, err := family.FindEntity(key, value); err != nil || !c.IsLocal(entity) {
+			if entity, err := family.FindEntity(key, value); err != nil || !c.IsLocal(entity) && (entity != "" || key[0] != state.ParkedPrefix) {
 				c.require(false, "key %q belongs to entity %q of another partition, or is malformed: %v", key, entity, err)
 			}
 		}

@@ -64,6 +64,7 @@ var (
 type KeyFamily struct {
 	Classification
 	// FindEntity is set exactly if AtSplit is SplitMove. value has no checksum. An error means that value is malformed.
+	// Only the parked intent for the review of an unmatched event has no entity. It counts as SplitDrain.
 	FindEntity func(key, value []byte) (entity string, _ error)
 	// contains is nil if the family has every key of its prefix that no earlier family has.
 	contains func(key []byte) bool
@@ -91,6 +92,8 @@ var keyFamilies = [256][]KeyFamily{
 	},
 	IndexStatePrefix: {{Classification: mirrored}},
 	DependentPrefix: {
+		// The awaited times of the intents without an entity.
+		{Classification: drained, contains: func(key []byte) bool { return len(key) == 2 }},
 		{Classification: moved, FindEntity: findAwaitedEntity, contains: hasSecondByte(0)},
 		{Classification: moved, FindEntity: findDependentEntity},
 	},

@@ -85,7 +85,7 @@ func TestClassifyKeyFindsTheEntity(t *testing.T) {
 		require.Equal(t, entity, actual, "%q", key)
 	}
 	for key, expected := range map[string]Classification{
-		"d" + id: mirrored, "Wbank\x00payout\x00": mirrored, "J": kept, "Jindex": derivedByEntity, "ys": drained, "ytfees": moved,
+		"d" + id: mirrored, "Wbank\x00payout\x00": mirrored, "J": kept, "Jindex": derivedByEntity, "ys": drained, "E\x00": drained, "ytfees": moved,
 		string(MakeArtifactKey([]byte("hash"))): mirrored, string(MakeLedgerKey(1, LedgerItemsSuffix)): kept,
 		string((&Buffers{}).BuildChannelKey(group.ID(1))): kept,
 	} {

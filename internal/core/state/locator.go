@@ -15,17 +15,6 @@ type Locator struct {
 	Placement *placement.Table
 }
 
-// IsSpare reports whether this partition is outside the placement table. It then has no entities and no peers.
-func (l *Locator) IsSpare() bool { return int(l.Partition) >= l.Placement.GetPartitionCount() }
-
-// GetChannelCount returns the number of partitions with which this one has a channel, itself included. They have the IDs below it.
-func (l *Locator) GetChannelCount() int {
-	if l.IsSpare() {
-		return 0
-	}
-	return l.Placement.GetPartitionCount()
-}
-
 // GetPartition returns the partition that holds entity.
 func (l *Locator) GetPartition(entity string) group.ID {
 	return l.Placement.GetPartition(entity)

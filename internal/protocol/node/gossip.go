@@ -45,7 +45,14 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 	gossipLoop, cacheLoop := n.config.Runtime.NewLoop("gossip"), n.config.Runtime.NewLoop("catalog-cache")
 	n.catalogs = &catalogcache.Cache{
 		Loop: gossipLoop, Network: n.config.Network, Control: n.directory.GetControl(), Logger: n.config.Logger,
-		RoundTrips: n.roundTrips, Router: n.router, OnCatalog: n.adoptCatalog,
+		RoundTrips: n.roundTrips, Router: n.router,
+		OnCatalog: func(catalog *wire.Catalog) {
+			// The config's nodes stay in effect until the control group has recorded a topology.
+			if len(catalog.Topology.GetGroups()) > n.config.Cluster.GetTotalPartitionCount() {
+				n.founder.addPartitions(catalog)
+				n.adoptTopology(catalog.Topology)
+			}
+		},
 		Save: func(encoded []byte) {
 			cacheLoop.Post(func() { n.config.Store.SetNodeValue(catalogValueName, encoded, nil) })
 		},
@@ -84,7 +91,7 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 	n.eligibility = leaderEligibility{directory: n.directory, guard: n.guard, gossiper: n.gossiper, logger: n.config.Logger,
 		states: map[group.ID]eligibilityState{}}
 	n.founder = founder{
-		nodeID: n.config.ID, directory: n.directory, createReplica: func(entry *directory.Entry) { n.startGroup(entry, true) },
+		config: &n.config, directory: n.directory, createReplica: func(entry *directory.Entry) { n.startGroup(entry, true) },
 		confirmCatalog: func(done func(bool)) {
 			n.catalogs.ConfirmCatalog(func(isConfirmed bool) { gossipLoop.Post(func() { done(isConfirmed) }) })
 		},

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/probe"
@@ -22,9 +21,9 @@ const archiveListingTimeout = 1500 * time.Millisecond
 
 var spareCreatedStep = probe.NewStep("node.spare_created")
 
-// founder creates this node's replicas of the partitions that are being founded.
+// founder enters added partitions into the directory, and creates this node's replicas of those that are being founded.
 type founder struct {
-	nodeID    group.NodeID
+	config    *Config
 	directory *directory.Directory
 	// confirmCatalog is catalogcache.Cache.ConfirmCatalog, with done on the gossiper's loop.
 	confirmCatalog func(done func(isConfirmed bool))
@@ -38,7 +37,7 @@ type founder struct {
 func (f *founder) createReplicas() {
 	for _, entry := range f.directory.GetPartitions() {
 		switch {
-		case !entry.IsFounding.Load() || entry.Hosted.Load() != nil || !slices.Contains(entry.Founders, f.nodeID):
+		case !entry.IsFounding.Load() || entry.Hosted.Load() != nil || !slices.Contains(entry.Founders, f.config.ID):
 		case f.isConfirmed:
 			spareCreatedStep.Record()
 			f.createReplica(entry)
@@ -51,21 +50,21 @@ func (f *founder) createReplicas() {
 
 // addPartitions extends the directory to the partitions of catalog. It never shrinks: a partition
 // that a cold start of the control group has lost runs until the process ends.
-func (n *Node) addPartitions(catalog *wire.Catalog) {
-	knownCount, partitionCount := len(n.directory.GetPartitions()), topology.CountPartitions(catalog.Topology)
+func (f *founder) addPartitions(catalog *wire.Catalog) {
+	knownCount, partitionCount := len(f.directory.GetPartitions()), topology.CountPartitions(catalog.Topology)
 	if partitionCount <= knownCount {
 		return
 	}
-	cluster := *n.config.Cluster
+	cluster := *f.config.Cluster
 	cluster.AuditMemberships = slices.Concat(cluster.AuditMemberships, catalog.AddedMemberships)
-	n.config.Store.GetRestartMarker().Grow(partitionCount)
+	f.config.Store.GetRestartMarker().Grow(partitionCount)
 	for id := knownCount; id < min(partitionCount, len(cluster.AuditMemberships)); id++ {
 		membership, err := audit.ParseMembership(audit.GetNoteText(cluster.AuditMemberships[id]))
 		if err != nil || int(membership.Partition) != id {
-			n.config.Logger.Error("ignoring a partition whose membership is invalid, or does not follow cluster.audit_memberships", "partition", id, "error", err)
+			f.config.Logger.Error("ignoring a partition whose membership is invalid, or does not follow cluster.audit_memberships", "partition", id, "error", err)
 			return
 		}
-		n.directory.AddPartition(&cluster, membership.ListNodes(), catalog.Topology.Groups[id])
+		f.directory.AddPartition(&cluster, membership.ListNodes(), catalog.Topology.Groups[id])
 	}
 }
 

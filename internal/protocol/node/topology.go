@@ -15,14 +15,6 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
 
-// adoptCatalog keeps the config's nodes in effect until the control group has recorded a topology.
-func (n *Node) adoptCatalog(catalog *wire.Catalog) {
-	if len(catalog.Topology.GetGroups()) > n.config.Cluster.GetTotalPartitionCount() {
-		n.addPartitions(catalog)
-		n.adoptTopology(catalog.Topology)
-	}
-}
-
 func (n *Node) adoptTopology(next *wire.Topology) {
 	if proto.Equal(next, n.topology.Load()) {
 		return

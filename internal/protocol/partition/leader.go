@@ -108,7 +108,7 @@ func newLeader(dependencies leaderDependencies) *leader {
 	l.loggedQueries = query.Tracker{Replica: l.view, Enqueue: l.enqueue, HandleResult: l.outcomes.HandleResult}
 	l.gatewayConfigs = newGatewayConfigRecord(l.machine, l.config.Cluster.Gateways)
 	l.channels = channel.NewTable(channel.Config{
-		PartitionCount: l.machine.GetLocator().GetChannelCount(), Loop: l.loop, Machine: l.machine, Router: l.router,
+		PartitionCount: l.machine.GetChannels().GetChannelCount(), Loop: l.loop, Machine: l.machine, Router: l.router,
 		CheckMachine: l.view.CheckMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
 		OnLaterEpoch: l.checkLostEpoch, ArmTick: l.armBusyTick, AcceptsMessages: l.readiness.AcceptsMessages,
 		ReadTrustedClock: l.config.ReadTrustedClock, OnMessages: l.answerDecidedCommands, GetAttemptDelay: l.view.GetAttemptDelay,

@@ -77,7 +77,7 @@ func (p *Partition) dispatchRequest(r *request.Request) {
 		p.requests.Redirect(r)
 		return
 	}
-	if p.machine.GetLocator().IsSpare() && r.GetPartitionStatus() == nil && r.GetProof() == nil && r.GetRoot() == nil {
+	if p.machine.GetChannels().IsSpare() && r.GetPartitionStatus() == nil && r.GetProof() == nil && r.GetRoot() == nil {
 		p.requests.Refuse(r, wire.Code_CODE_NOT_FOUND, "partition %d is a spare, which has only a status and proofs", p.config.ID)
 		return
 	}

@@ -20,7 +20,9 @@ func (m *machine) verifyInvariants(executed *core.Machine, store kv.Store) {
 		Status: status, IsLocked: executed.GetHolds().IsLocked, MayHaveCorruptRows: m.hasDiverged && m.simulation.nemesis.isReplicaCorrupt,
 	}
 	if status.AppliedIndex%ownerCheckInterval == 0 {
-		memory.IsLocal = executed.GetLocator().IsLocal
+		memory.IsLocal = func(entity string) bool {
+			return uint32(m.simulation.cluster.Placement.GetPartition(entity)) == status.Partition
+		}
 	}
 	err := invariants.Check(store, memory)
 	m.simulation.require(err == nil, "invariant of partition %d on node %s after log index %d: %v", status.Partition, m.id, status.AppliedIndex, err)

@@ -39,7 +39,7 @@ func (h *Holds) IsHoldingPayments() bool { return h.isHolding.Load() }
 // cold start cannot tell an old disk from a current one, and the archive may lack the same entries, so each is matched.
 func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
 	machine, cluster := h.GetMachine(), h.Cluster
-	if machine.GetLocator().IsSpare() { // It has never paid, and no pass of matching visits it.
+	if machine.GetChannels().IsSpare() { // It has never paid, and no pass of matching visits it.
 		return nil
 	}
 	gateways := h.listHoldableGateways()
