@@ -1,7 +1,6 @@
 package core
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/nivara-health/quorate/internal/core/index"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/sdk/limits"
 )
 
@@ -59,7 +57,7 @@ func TestOversizedRowFailsOnlyTheRangesThatMayContainIt(t *testing.T) {
 	c.requireReplayMatches()
 }
 
-func TestIndexOfProtocolFourGetsACursorKeyAndKeepsItsOversizedRows(t *testing.T) {
+func TestIndexOfProtocolFourGetsACursorKeyAndThenCountsItsOversizedRows(t *testing.T) {
 	c := indexedCluster{expiringCluster{newTestClusterAtVersion(t, version.Fourth, 0, 1)}}
 	c.checksInvariants = true
 	c.deployIndexes()
@@ -76,13 +74,34 @@ func TestIndexOfProtocolFourGetsACursorKeyAndKeepsItsOversizedRows(t *testing.T)
 	require.Len(t, key, 32)
 	require.Equal(t, key, c.partitions[0].indexes.GetCursorKey())
 	require.False(t, c.canScanActions("m", "n"))
-	knownbug.ExpectFailure(t, "old_oversized_key_fails_all_scans", func() error {
-		if !c.canScanActions("a", "b") {
-			return errors.New(`the scan from "a" to "b" is refused, although the oversized key begins with "m"`)
-		}
-		return nil
-	})
+	require.False(t, c.canScanActions("a", "b"))
+
+	c.protocolVersion = version.Sixth
+	c.putRow("a/2", "later", 1, "b")
+	c.finishIndexSteps()
+	require.True(t, c.canScanActions("a", "c"))
+	require.False(t, c.canScanActions("m", "n"))
 	c.run("delete:a/1:earlier", "a/1")
 	require.True(t, c.canScanActions("", ""))
+	c.requireReplayMatches()
+}
+
+func TestIndexJobContinuesAfterTheRecountOfOversizedRows(t *testing.T) {
+	c := newJobClusterAtVersion(t, version.Fourth, 0)
+	c.run("rank:a/1:first:2: rank:a/1:second:5: rank:a/1:third:6:", "a/1")
+	c.run("start:index:j:"+countVisit+":1", "a/1")
+	c.runFor(100 * time.Millisecond)
+	c.controlIndex++
+	c.deploy("v1", c.controlIndex)
+	c.run("rank:a/1:oversized:"+strings.Repeat("z", limits.MaxKeyBytes+1)+":", "a/1")
+	c.deployJobs("1")
+	c.runFor(4 * time.Second)
+	require.NotContains(t, c.listVisits("a/1"), "nthird")
+
+	c.protocolVersion = version.Sixth
+	c.run("rank:a/1:third:1:", "a/1")
+	indexedCluster{expiringCluster{c.testCluster}}.finishIndexSteps()
+	c.runFor(10 * time.Second)
+	require.Equal(t, "nfirst=1 nsecond=1 nthird=1", c.listVisits("a/1"))
 	c.requireReplayMatches()
 }

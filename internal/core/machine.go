@@ -152,6 +152,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.ledger.GetChangeLog().RecordVersion(entry.Version)
 	m.losses.RecordHoldUpgrade(entry)
 	addsIndexes := version.SecondaryIndexes.BeginsBetween(m.metadata.Version, entry.Version)
+	recountsOversizedRows := version.OversizedRowsAreRecounted.BeginsBetween(m.metadata.Version, entry.Version)
 	countsPausedJobs := version.PausedJobsAreCounted.BeginsBetween(m.metadata.Version, entry.Version)
 	m.floors.RecordVersion(entry.Version)
 	// The version never falls, even under a leader that has not heard of an upgrade.
@@ -178,6 +179,11 @@ func (m *Machine) applyItems(data []byte) {
 	m.dedup.AdvanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
 	if addsIndexes {
 		m.indexes.RecordUpgrade()
+	}
+	if recountsOversizedRows {
+		for _, module := range m.indexes.RebuildUncountedIndexes() {
+			m.jobs.Runs.RecordActivation(module)
+		}
 	}
 	if countsPausedJobs {
 		m.jobs.Owner.RecordUpgrade()

@@ -8,8 +8,9 @@
 
 **Fix.** From protocol 5 it counts those rows by the prefix that all their keys share. A scan or a job is refused only if its range overlaps one.
 
-**Cost.** A few point reads for each scan while such a row exists. A row from before the upgrade has no prefix, and fails every scan as it did, until it is written again.
+**Cost.** A few point reads for each scan while such a row exists.
 
 **Test.** `TestOversizedRowFailsOnlyTheRangesThatMayContainIt` in `internal/core`.
 
-**Open part,** `old_oversized_key_fails_all_scans`. `TestIndexOfProtocolFourGetsACursorKeyAndKeepsItsOversizedRows` has the expected failure for a row from before the upgrade.
+**Rows from before the upgrade,** `old_oversized_key_fails_all_scans`. The first entry of protocol 6 drops and builds such an index again, with the existing steps. That costs no scan, since all had failed.
+No move of a row is recorded meanwhile, so the jobs on it restart their scans. The tests are `TestIndexOfProtocolFourGetsACursorKeyAndThenCountsItsOversizedRows` and `TestIndexJobContinuesAfterTheRecountOfOversizedRows`.

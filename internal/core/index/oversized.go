@@ -2,7 +2,7 @@ package index
 
 // A row whose keys exceed a limit has no entries. The index instead counts such rows by the prefix that all their keys have,
 // and refuses only the ranges that overlap a counted prefix. Rows from before version.OversizedKeyPrefixes
-// are not counted, so no count is too high. They are exact once their sum is the number of oversized rows.
+// are not counted, so no count is too high. They are exact once their sum is the number of oversized rows, which a new build achieves.
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/kv"
+	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/sdk/limits"
@@ -41,6 +42,19 @@ func (t *Table) countOversizedRow(index *storedIndex, stored []byte, change int)
 	} else {
 		t.store.Set(key, binary.AppendUvarint(slices.Clone(entryValue), rowCount))
 	}
+}
+
+// RebuildUncountedIndexes begins to drop each index whose counts are not exact, after which it is built again unless it is retired.
+// No scan can succeed on it anyway. It returns their modules, whose jobs must restart their scans.
+func (t *Table) RebuildUncountedIndexes() (moduleNames []string) {
+	for _, index := range t.indexes {
+		if status := index.Status; status.OversizedRowCount > status.PrefixedRowCount && status.Phase != wire.IndexPhase_INDEX_PHASE_DROPPING {
+			index.setPhase(wire.IndexPhase_INDEX_PHASE_DROPPING)
+			t.storeState(index)
+			moduleNames = append(moduleNames, status.Module)
+		}
+	}
+	return moduleNames
 }
 
 // mayLackRow reports whether a counted row may have a position in [start, end).

@@ -7,3 +7,6 @@ const (
 	// OversizedKeyPrefixes stores the prefix of each oversized row's keys, so that only the ranges that overlap one are refused.
 	OversizedKeyPrefixes Rule = Fifth
 )
+
+// OversizedRowsAreRecounted builds an index again if it has oversized rows from before OversizedKeyPrefixes, which fail all its scans.
+const OversizedRowsAreRecounted Rule = Sixth
