@@ -9,3 +9,11 @@ const (
 	// ScopeUnknown can be logged, and differs from every fingerprint.
 	ScopeUnknown
 )
+
+// HasSeveralScopesSince reports whether the log alone shows that calls from sinceUnixNanos on may have had another scope than any leader's.
+func (o *OutboxState) HasSeveralScopesSince(sinceUnixNanos int64) bool {
+	if o.KeyScope == ScopeUnrecorded {
+		return o.LastSequence > 0
+	}
+	return o.KeyScope == ScopeUnknown || o.KeyScope > ScopeUnused && o.ScopeChangedUnixNanos >= sinceUnixNanos
+}

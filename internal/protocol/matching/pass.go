@@ -181,11 +181,8 @@ func hasOtherScope(gateway *config.Gateway, outbox *wire.OutboxState, scope uint
 		return false
 	case outbox.Matching.GetManualHold().GetHasOtherScope() || gateway.LostScopes.HasOtherScope(scope, outbox.Hold.SinceUnixNanos):
 		return true
-	case outbox.KeyScope == wire.ScopeUnrecorded:
-		return outbox.LastSequence > 0
 	}
-	return outbox.KeyScope > wire.ScopeUnused &&
-		(outbox.KeyScope != scope || outbox.ScopeChangedUnixNanos >= outbox.Hold.SinceUnixNanos)
+	return outbox.HasSeveralScopesSince(outbox.Hold.SinceUnixNanos) || outbox.KeyScope > wire.ScopeUnused && outbox.KeyScope != scope
 }
 
 // getRequiredPeriod returns the period that a listing must cover for holds, of which some may be nil.

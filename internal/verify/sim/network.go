@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/protocol/replica/replicapb"
 )
 
 const (
@@ -51,6 +52,11 @@ func getCanonicalPayload(message network.Message) []byte {
 	return canonical
 }
 
+func isCheckpointReport(message network.Message) bool {
+	envelope := &replicapb.Envelope{}
+	return message.Kind == network.KindReplica && envelope.UnmarshalVTUnsafe(message.Payload) == nil && envelope.DigestReport.GetHashComparison().GetKeepsState()
+}
+
 // Send implements network.Network.
 func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Message) bool {
 	s := m.simulation
@@ -75,6 +81,8 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 	switch draw := s.random.Float64(); {
 	case to == m.id:
 		s.Schedule(0, deliver)
+		return true
+	case s.dropsCheckpointReports && isCheckpointReport(message):
 		return true
 	case receiver.node == nil || links.isBlocked(m.id, to):
 		return s.drawChance(0.5) // The sender may not know that the connection has failed.

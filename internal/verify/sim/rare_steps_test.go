@@ -27,15 +27,23 @@ func listRareSteps() []rareStep {
 	isMinority := func(seed uint64) bool { return GetMode(seed) == ModeMinority }
 	divergence := fault{"divergence_without_witness", (*nemesis).divergeWithoutWitness}
 	steps := []rareStep{
-		// From protocol 4, a confirmed checkpoint lets the lagging replica break the tie.
-		{counterUndecidedDivergence, divergence, isMinority},
-		{"replica.confirm_snapshot_with_absent_witness", fault{"dead_voter_with_lagging_peers", (*nemesis).killVoterWhileTwoLag}, isMinority},
+		// A confirmed checkpoint lets the lagging replica break the tie.
+		{counterUndecidedDivergence, dropCheckpoints(divergence), isMinority},
+		{"replica.confirm_snapshot_with_absent_witness", dropCheckpoints(fault{"dead_voter_with_lagging_peers", (*nemesis).killVoterWhileTwoLag}), isMinority},
 		{"replica.resolve_dispute", divergence, isMinority},
 	}
 	for _, f := range faults {
 		steps = append(steps, rareStep{faultCounterPrefix + f.name, f, isAnySeed})
 	}
 	return steps
+}
+
+// dropCheckpoints returns a variant of original after whose start no group confirms a checkpoint.
+func dropCheckpoints(original fault) fault {
+	return fault{original.name, func(n *nemesis, m *machine) bool {
+		n.dropsCheckpointReports = true
+		return original.inject(n, m)
+	}}
 }
 
 // reachRareStep runs up to minSeedCount eligible seeds with only the step's fault while its entry in counts is zero.

@@ -84,6 +84,8 @@ type simulation struct {
 	// eventCount is compared with maxEventCount.
 	eventCount  int
 	upgradePlan upgradePlan
+	// dropsCheckpointReports loses the messages that would confirm a checkpoint.
+	dropsCheckpointReports bool
 	// minProtocolVersion is node.Config.MinProtocolVersion.
 	minProtocolVersion uint32
 	// hasProcedures adds operators' commands, resubmissions and second restores.

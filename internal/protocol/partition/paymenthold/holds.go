@@ -126,7 +126,8 @@ func (h *Holds) CompleteHolds(outboxes []*wire.OutboxState, getStableOutbox func
 		}
 		hold.IsReleasable, hold.CanSaveListing = true, true // A node of the fifth release requires IsReleasable.
 		hold.RefusesCommands, hold.CanAdmitCommands = h.IsGateClosed(), h.HasRule(version.CommandGate)
-		if slices.Contains(hold.Causes, string(config.HoldCauseUnreadableHistory)) && hold.Gateway != config.PlaceholderGateway {
+		isListingIncomplete := slices.Contains(hold.Causes, string(config.HoldCauseUnreadableHistory)) || outbox.HasSeveralScopesSince(hold.SinceUnixNanos)
+		if isListingIncomplete && hold.Gateway != config.PlaceholderGateway {
 			hold.NeedsStatement = hold.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING
 		}
 		if len(hold.Causes) > 0 {
