@@ -35,7 +35,7 @@ func verifyStoppedUpgrade(t *testing.T, source release) {
 	cluster, connection := startDevBinary(t, installedPath, directory, "--base-port", strconv.Itoa(reserveBasePort(t)), "--partitions", "4")
 	run := setUpWorkload(t, connection, workloadSize{providerCount: 20, memberCount: 200, readShare: 0.1})
 	var load *featureLoad
-	if version.ModuleImports.AppliesAt(source.protocolVersion) {
+	if source != firstRelease {
 		load = startFeatureLoad(t, cluster, connection, released)
 		cluster.runClientCommand(t, 0, "feed", "enable")
 	}

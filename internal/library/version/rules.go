@@ -38,10 +38,6 @@ const (
 	FuelThrottle Rule = Second
 	// SendSubqueues gives each module a send queue and a fuel budget, and retries a failed send.
 	SendSubqueues Rule = Second
-	// ModuleImports lets a module call other modules.
-	ModuleImports Rule = Second
-	// RejectionHandlers delivers the rejection of a send to its OnRejection handler.
-	RejectionHandlers Rule = Second
 	// ArchiveOwners records the owner of the archive when the cluster is created.
 	ArchiveOwners Rule = Second
 )
@@ -50,10 +46,6 @@ const (
 const (
 	// EntryBudgets limits the work and the memory of one entry.
 	EntryBudgets Rule = Third
-	// EntryPositions logs terms and session tokens, so that positions of lost history are detected.
-	EntryPositions Rule = Third
-	// LeaderObservations logs the leader's view of the archive backlog, of overdue peers and of known gateways.
-	LeaderObservations Rule = Third
 	// FenceCorrection corrects the fence of a cold start with slow clocks, and estimates the fence of a peer.
 	FenceCorrection Rule = Third
 	// RetentionDecrease raises the dedup floor when the retention is lowered.
@@ -104,8 +96,6 @@ const (
 	Traces Rule = Fourth
 	// DedupPeriods counts dedup records by period, so that their deletion reads none.
 	DedupPeriods Rule = Fourth
-	// SegmentFiles lets a node keep dedup records and the ledger in files that earlier releases cannot read.
-	SegmentFiles Rule = Fourth
 	// ArchiveLocations lets an archive grow from one location to three.
 	ArchiveLocations Rule = Fourth
 	// Packs lets an operator replace archived segments by packs, which earlier releases cannot read.
@@ -132,18 +122,12 @@ const (
 	StableDecisions Rule = Fourth
 	// SandboxChecks enforces a module's instruction limit and checks its package state.
 	SandboxChecks Rule = Fourth
-	// RoundTrips reports and logs the nodes' round trips, ranks zones for leadership, and adds the end of its log to a vote.
-	RoundTrips Rule = Fourth
-	// TrailingBatches marks the appends that no client waits for.
-	TrailingBatches Rule = Fourth
 	// QueriesStartAtAgeZero ranks a new query below the sends that already wait.
 	QueriesStartAtAgeZero Rule = Fourth
 	// ZoneHealing replaces the replicas of a lost zone, and lets one replica of a group go without a vote.
 	ZoneHealing Rule = Fourth
 	// StateHashes lets replicas compare the hashes that their checkpoints keep, and keep earlier states and changes.
 	StateHashes Rule = Fourth
-	// TimeFloors makes a new leader collect the times of its predecessor's strong reads.
-	TimeFloors Rule = Fourth
 	// RowExpiry lets an operator give a module an expiry floor, below which its rows and effect keys are deleted.
 	RowExpiry Rule = Fourth
 	// SecondaryIndexes builds and maintains the indexes that modules declare, and lets queries scan them.
@@ -154,8 +138,6 @@ const (
 	FinishedKeys Rule = Fourth
 	// Jobs lets a module visit the rows of a table or an index.
 	Jobs Rule = Fourth
-	// DeploymentFeatureChecks has every feature that a module can declare, so no active version uses one that is ignored.
-	DeploymentFeatureChecks Rule = Fourth
 	// TrackedPayments follows the intents of an effect with a settlement until they are declined, returned or final.
 	TrackedPayments Rule = Fourth
 )

@@ -16,8 +16,6 @@ const (
 	LostPaymentsHaveACaller Rule = Fifth
 	// EmptyCallersHaveNoRole applies each RequireRole to the calls and sends of work that an earlier protocol has logged without a caller.
 	EmptyCallersHaveNoRole Rule = Fifth
-	// OmittedGatewayTargets logs the path and query of a gateway's URL only under the archive's key.
-	OmittedGatewayTargets Rule = Fifth
 	// ArchivedRevocations means that every node records its revocations and rotations of tokens in the archive.
 	ArchivedRevocations Rule = Fifth
 )
