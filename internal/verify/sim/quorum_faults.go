@@ -61,16 +61,6 @@ func (s *simulation) listReplicas() (reports []node.ReplicaReport) {
 	return reports
 }
 
-// countWithinLog counts the replicas of sender's group, itself included, that can catch up from its log.
-func countWithinLog(reports []node.ReplicaReport, sender node.ReplicaReport) (count int) {
-	for _, report := range reports {
-		if report.Group == sender.Group && report.Details.LastIndex+1 >= sender.Details.FirstIndex {
-			count++
-		}
-	}
-	return count
-}
-
 // drawOtherMachines returns count machines other than excluded.
 func (s *simulation) drawOtherMachines(excluded *machine, count int) (others []*machine) {
 	for _, index := range s.random.Perm(len(s.machines)) {

@@ -285,11 +285,6 @@ func (w *workload) recordReceipt(c *claim, response *wire.Response) {
 	}
 }
 
-func (w *workload) isCrossPartition(m member) bool {
-	partitions := w.cluster.Placement.NamedGroups
-	return partitions[m.getID()] != partitions[m.getFamilyID()] || partitions[m.getID()] != partitions[m.getProviderID()]
-}
-
 // mayBeLost reports whether a rollback of all disks may have discarded c after its last receipt.
 func (w *workload) mayBeLost(c *claim) bool { return w.findRollback(c) != nil }
 

@@ -111,7 +111,7 @@ func (t *Table) isTooLate(r *request.Request, now time.Duration) bool {
 
 // mustRestartWait reports whether a longer wait would not have helped the try of r that has ended with result.
 // Its retries would otherwise outrank every later request for the entities that they lock.
-func (t *Table) mustRestartWait(r *request.Request, result *state.Result) bool {
+func (t *Table) mustRestartWait(result *state.Result) bool {
 	if !result.Conflict {
 		return result.Code != wire.Code_CODE_OK && result.FullRoute == ""
 	}

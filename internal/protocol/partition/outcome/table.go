@@ -215,7 +215,7 @@ func (t *Table) popProposal() *Proposal {
 
 // HandleResult takes a result of the released entry that summary describes.
 func (t *Table) HandleResult(r *request.Request, result state.Result, summary *core.Summary) {
-	if t.mustRestartWait(r, &result) {
+	if t.mustRestartWait(&result) {
 		r.StartTime = t.Loop.GetElapsed()
 	}
 	switch {
