@@ -57,7 +57,7 @@ func verifyStoppedUpgrade(t *testing.T, source release) {
 	waitForOutboxes(t, connection, hasNoPendingIntent)
 	cluster.stopWithSignal(syscall.SIGTERM)
 	cluster, _ = startDevBinary(t, executable, directory)
-	if source.protocolVersion < thirdRelease.protocolVersion { // These have no restart markers, so the start is a cold start.
+	if source == firstRelease { // It has no restart markers, so the start is a cold start.
 		fixtureCluster{t, directory}.supplyStatement(connection)
 		waitUntil(t, func() error { return connection.ReleaseHold(t.Context(), "bank", client.HoldRelease{}) })
 		fixtureCluster{t, directory}.endReconciliation(connection)

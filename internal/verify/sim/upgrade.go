@@ -76,7 +76,7 @@ func (o *operator) startUpgrade() {
 }
 
 // upgradeStoppedCluster replaces the nodes that write an earlier protocol by ordinary ones, which must raise it unaided.
-// The first two releases have no restart markers, so their upgrade is a cold start.
+// The first release has no restart markers, so its upgrade is a cold start. That of the second follows a reboot, and is one too.
 func (o *operator) upgradeStoppedCluster() {
 	for _, m := range o.machines {
 		if m.killProcess(); o.upgradePlan.initialVersion < version.Third {
