@@ -244,6 +244,8 @@ type TopologyNode struct {
 	LeaderRank uint32 `protobuf:"varint,10,opt,name=leader_rank,json=leaderRank,proto3" json:"leader_rank,omitempty"`
 	// Set while the node answers more slowly than the others of its rank.
 	LeaderPenalty LeaderPenalty `protobuf:"varint,140,opt,name=leader_penalty,json=leaderPenalty,proto3,enum=quorate.v1.LeaderPenalty" json:"leader_penalty,omitempty"`
+	// From protocol 6. Set from the node's addition until the control leader has its first report. It counts toward no quorum meanwhile.
+	IsUnstarted   bool `protobuf:"varint,11,opt,name=is_unstarted,json=isUnstarted,proto3" json:"is_unstarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,13 @@ func (x *TopologyNode) GetLeaderPenalty() LeaderPenalty {
 		return x.LeaderPenalty
 	}
 	return LeaderPenalty_LEADER_PENALTY_NONE
+}
+
+func (x *TopologyNode) GetIsUnstarted() bool {
+	if x != nil {
+		return x.IsUnstarted
+	}
+	return false
 }
 
 type GroupPlacement struct {
@@ -482,7 +491,7 @@ const file_internal_contract_wire_topology_proto_rawDesc = "" +
 	"quorate.v1\"n\n" +
 	"\bTopology\x12.\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x18.quorate.v1.TopologyNodeR\x05nodes\x122\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1a.quorate.v1.GroupPlacementR\x06groups\"\xe1\x01\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1a.quorate.v1.GroupPlacementR\x06groups\"\x84\x02\n" +
 	"\fTopologyNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
@@ -491,7 +500,8 @@ const file_internal_contract_wire_topology_proto_rawDesc = "" +
 	"\vleader_rank\x18\n" +
 	" \x01(\rR\n" +
 	"leaderRank\x12A\n" +
-	"\x0eleader_penalty\x18\x8c\x01 \x01(\x0e2\x19.quorate.v1.LeaderPenaltyR\rleaderPenaltyJ\x04\bd\x10eJ\x04\be\x10f\"\xdd\x01\n" +
+	"\x0eleader_penalty\x18\x8c\x01 \x01(\x0e2\x19.quorate.v1.LeaderPenaltyR\rleaderPenalty\x12!\n" +
+	"\fis_unstarted\x18\v \x01(\bR\visUnstartedJ\x04\bd\x10eJ\x04\be\x10f\"\xdd\x01\n" +
 	"\x0eGroupPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x16\n" +
 	"\x06target\x18\x02 \x03(\rR\x06target\x12'\n" +

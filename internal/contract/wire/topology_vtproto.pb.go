@@ -61,6 +61,7 @@ func (m *TopologyNode) CloneVT() *TopologyNode {
 	r.State = m.State
 	r.LeaderRank = m.LeaderRank
 	r.LeaderPenalty = m.LeaderPenalty
+	r.IsUnstarted = m.IsUnstarted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -222,6 +223,16 @@ func (m *TopologyNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.IsUnstarted {
+		i--
+		if m.IsUnstarted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.LeaderRank != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRank))
@@ -473,6 +484,9 @@ func (m *TopologyNode) SizeVT() (n int) {
 	}
 	if m.LeaderRank != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderRank))
+	}
+	if m.IsUnstarted {
+		n += 2
 	}
 	if m.LeaderPenalty != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderPenalty))
@@ -811,6 +825,26 @@ func (m *TopologyNode) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnstarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnstarted = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderPenalty", wireType)
@@ -1606,6 +1640,26 @@ func (m *TopologyNode) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnstarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnstarted = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderPenalty", wireType)

@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/probe"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/control/controlpb"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
@@ -161,6 +162,9 @@ func (c *Control) advancePlacement() {
 				change.respond(wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "%v", err))
 			}
 		}
+		if version.UnstartedNodes.AppliesAt(c.getProtocolVersion()) {
+			topology.MarkAddedNodes(current, next)
+		}
 		// A change without effect is logged too, which confirms that this node still leads.
 		if p.queuedChanges = nil; len(p.proposedChanges) > 0 {
 			c.proposeTopology(next)
@@ -193,6 +197,10 @@ func (c *Control) planMoves(p *placementState) {
 			report.IsSettled = c.isSettled(report)
 			observation.Groups[index] = &report.GroupReport
 		}
+	}
+	for _, node := range next.Nodes {
+		_, hasReported := p.reportTicks[node.Id]
+		node.IsUnstarted = node.IsUnstarted && !hasReported
 	}
 	c.startFoundedSpares(next)
 	outcome := topology.Plan(next, observation)

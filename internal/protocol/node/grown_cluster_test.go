@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,22 +12,50 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/library/version"
+	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
 )
 
-func TestFounderOfAGrownClusterNeedsPeersToTrustItsClock(t *testing.T) {
+// startFounder returns a cluster of one node, whose messages to others are lost.
+func startFounder(t *testing.T) *testCluster {
 	c := startConfiguredCluster(t, 1, &config.Cluster{
 		ID: "test", Nodes: []config.Peer{{ID: 1, URL: "http://127.0.0.1:1"}}, Placement: placement.Table{RootPartitionCount: 1},
 		PartitionReplicas: [][]group.NodeID{{1}}, ControlReplicas: []group.NodeID{1},
-		DedupRetention: config.Duration(time.Hour),
+		DedupRetention: config.Duration(time.Hour), ProtocolVersion: version.Sixth, DisableBalancing: true,
 	})
+	require.NotZero(t, c.machines[1].GetUnixNanos(), "a single node trusts its clock")
+	c.isDropped = func(to group.NodeID, _ network.Message) bool { return to != 1 }
+	return c
+}
+
+func (m *machine) addNode(id uint32) {
+	change := &wire.NodeChange{Node: &wire.TopologyNode{Id: id, Url: fmt.Sprintf("http://127.0.0.1:%d", id)}}
+	m.requireSuccess(&wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_ChangeNode{ChangeNode: change}})
+}
+
+func TestFounderOfAGrownClusterNeedsPeersToTrustItsClock(t *testing.T) {
+	c := startFounder(t)
 	founder := c.machines[1]
-	require.NotZero(t, founder.GetUnixNanos(), "a single node trusts its clock")
-	c.isDropped = func(to group.NodeID, _ network.Message) bool { return to != founder.id }
-	change := &wire.NodeChange{Node: &wire.TopologyNode{Id: 2, Url: "http://127.0.0.1:2"}}
-	founder.requireSuccess(&wire.Request{
-		Group: uint32(group.ControlID), Operation: &wire.Request_ChangeNode{ChangeNode: change},
-	})
+	founder.addNode(2)
+	founder.Receive(2, nodepb.EncodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_NodeReport{NodeReport: &nodepb.NodeReport{}}}))
 	c.scheduler.RunFor(5 * time.Second)
 	c.rebootAll(0)
 	require.Zero(t, founder.GetUnixNanos())
+}
+
+func TestNodesThatHaveNeverRunCountTowardNoQuorum(t *testing.T) {
+	c := startFounder(t)
+	founder := c.machines[1]
+	for id := uint32(2); id <= 5; id++ {
+		founder.addNode(id)
+	}
+	c.scheduler.RunFor(5 * time.Second)
+	c.rebootAll(0)
+	c.waitUntil(func() bool { return founder.IsReady() })
+	require.NotZero(t, founder.GetUnixNanos())
+
+	var results []bool
+	founder.ConfirmDistribution(func(isOnMajority bool) { results = append(results, isOnMajority) })
+	c.scheduler.RunFor(detectionTime)
+	require.Equal(t, []bool{true}, results)
 }

@@ -27,7 +27,7 @@ func (n *Node) adoptTopology(next *wire.Topology) {
 		memberIDs[index] = group.NodeID(member.Id)
 	}
 	slices.Sort(memberIDs)
-	n.gossiper.SetNeighbors(topology.ListNeighbors(next, n.config.ID), memberIDs)
+	n.gossiper.SetNeighbors(topology.ListNeighbors(next, n.config.ID), memberIDs, topology.ListUnstartedNodes(next))
 	for index, placement := range next.Groups {
 		if entry := n.directory.FindGroup(uint32(topology.GetGroupID(index, topology.CountPartitions(next)))); entry != nil {
 			entry.Placement.Store(placement)

@@ -26,11 +26,11 @@ type catalogPoll struct {
 	done         func(isOnMajority bool)
 }
 
-// ConfirmDistribution calls done with true once more than half of the members have
+// ConfirmDistribution calls done with true once more than half of the started members have
 // this node's current catalog, or with false after a second. done must not block.
 func (k *Cache) ConfirmDistribution(self group.NodeID, getTopology func() *wire.Topology, done func(isOnMajority bool)) {
 	k.Loop.Post(func() {
-		members := topology.ListMembers(getTopology())
+		members := topology.ListStartedMembers(getTopology())
 		poll := &catalogPoll{position: k.GetPosition(), memberCount: len(members), done: done}
 		for _, member := range members {
 			poll.awaitedNodes = append(poll.awaitedNodes, group.NodeID(member.Id))

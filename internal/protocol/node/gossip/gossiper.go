@@ -286,9 +286,9 @@ func (g *Gossiper) findPeer(id group.NodeID) *peerState {
 	return g.peers[index]
 }
 
-// SetNeighbors keeps what is known of the nodes that remain neighbors.
-func (g *Gossiper) SetNeighbors(ids, members []group.NodeID) {
-	g.liveness.nodeID = g.NodeID
+// SetNeighbors keeps what is known of the nodes that remain neighbors. unstarted are the members that count toward no quorum.
+func (g *Gossiper) SetNeighbors(ids, members, unstarted []group.NodeID) {
+	g.liveness.nodeID, g.liveness.unstarted = g.NodeID, unstarted
 	g.liveness.setMembers(members, g.Loop.GetElapsed())
 	peers := make([]*peerState, len(ids))
 	for index, id := range ids {
@@ -297,7 +297,8 @@ func (g *Gossiper) SetNeighbors(ids, members []group.NodeID) {
 		}
 	}
 	g.peers, g.isRelaying = peers, !topology.IsFullMesh(len(members))
-	g.Guard.SetPeers(len(peers), getGossipLifetime(len(peers)))
+	started := slices.DeleteFunc(slices.Clone(ids), func(id group.NodeID) bool { return slices.Contains(unstarted, id) })
+	g.Guard.SetPeers(len(started), getGossipLifetime(len(peers)))
 }
 
 // GetHeartbeat returns nil for this node and for a silent peer.

@@ -27,6 +27,8 @@ type livenessTracker struct {
 	nodeID group.NodeID
 	// contacts has each member, including this node, in ascending order of ID.
 	contacts []contact
+	// unstarted are the members that have never reported to the control group.
+	unstarted []group.NodeID
 	// isUp lacks the members whose state is unknown. A published map is never modified.
 	isUp atomic.Pointer[map[group.NodeID]bool]
 	// leaseExpiry is the elapsed time at which the token lease ends. It is 0 at the start, so a restart extends nothing.
@@ -101,19 +103,19 @@ func (t *livenessTracker) publishStates(oldest time.Duration) {
 }
 
 // hasQuorumContact reports whether the unreachable control replicas are too few to commit a revocation, or else
-// whether half of the members are up. The second case keeps a control group without a majority off the data path.
+// whether half of the started members are up. The second case keeps a control group without a majority off the data path.
 func (t *livenessTracker) hasQuorumContact(controlReplicas []group.NodeID) bool {
 	isUp := *t.isUp.Load()
 	var memberCount, controlCount int
 	for _, known := range t.contacts {
-		if isUp[known.id] {
+		if isUp[known.id] && !slices.Contains(t.unstarted, known.id) {
 			memberCount++
 			if slices.Contains(controlReplicas, known.id) {
 				controlCount++
 			}
 		}
 	}
-	return controlCount > 0 && 2*controlCount >= len(controlReplicas) || 2*memberCount >= len(t.contacts)
+	return controlCount > 0 && 2*controlCount >= len(controlReplicas) || 2*memberCount >= len(t.contacts)-len(t.unstarted)
 }
 
 // hasLease is safe for concurrent use.
