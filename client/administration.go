@@ -122,6 +122,11 @@ func (c *Client) ListOperatorActions(ctx context.Context, afterID string) ([]Ope
 	return list.Actions, err
 }
 
+// FlushReadLog returns once the archive has the records of all reads that the node at nodeURL has answered. It needs the role audit.
+func (c *Client) FlushReadLog(ctx context.Context, nodeURL string) error {
+	return c.callHTTP(ctx, httpCall{method: http.MethodPost, nodeURL: nodeURL, path: "/v1/read-log/flush"}, &struct{}{})
+}
+
 // GetProcess describes the process of the node at nodeURL.
 func (c *Client) GetProcess(ctx context.Context, nodeURL string) (*Process, error) {
 	return fetchDocument[Process](ctx, c, nodeURL, "/v1/process")

@@ -163,6 +163,18 @@ groups:
         annotations:
           summary: "A job has been paused for an hour, and visits no row."
           runbook: docs/operating/runbook.md#blocked-jobs
+      - alert: QuorateReadLogBacklog
+        expr: quorate_read_log_backlog_bytes >= 256 * 1024 * 1024
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot archive its records of reads, and drops further ones at 1 GiB."
+          runbook: docs/operating/runbook.md#archive-lag
+      - alert: QuorateReadsUnrecorded
+        expr: increase(quorate_read_log_dropped_total[10m]) + increase(quorate_read_log_refusals_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot record reads, and has answered some without a record or, if it is strict, refused them."
+          runbook: docs/operating/runbook.md#archive-lag
       - alert: QuorateSendQueueFilling
         # Half of one module's limit.
         expr: max by (job, group) (quorate_sends_queued_bytes) >= 512 * 1024 * 1024

@@ -168,6 +168,20 @@ tests:
         eval_time: 62m
         exp_samples: [{labels: '{alertname="QuorateJobIsPaused"}', value: 1}]
 
+  - name: the log of reads alerts before and after it drops records
+    interval: 1m
+    input_series:
+      - {series: 'quorate_read_log_backlog_bytes{job="quorate", instance="n1"}', values: 0+200000000x8}
+      - {series: 'quorate_read_log_dropped_total{job="quorate", instance="n1"}', values: 0x6 5 9}
+      - {series: 'quorate_read_log_refusals_total{job="quorate", instance="n1"}', values: 0x8}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="QuorateReadLogBacklog"}', value: 1}]
+      - expr: count(ALERTS{alertname="QuorateReadsUnrecorded", alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: a send queue alerts before it is full
     interval: 1m
     input_series:

@@ -91,7 +91,7 @@ func (co *coordinator) runCall(resolved *runner.Call, identity state.RequestIden
 	outcome := co.runner.RunLocally(resolved, seed)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
 		outcome = co.sends.LimitSends(resolved, outcome, nil)
-		return co.finishCall(resolved, identity, outcome, seed, co.runner.GetLockedEntity())
+		return co.finishLocalRun(resolved, identity, outcome, seed)
 	}
 	// The decider may still have a protocol whose leaves need the seed.
 	seed = co.entry.ComputeSeed(seedNumber)
@@ -99,6 +99,15 @@ func (co *coordinator) runCall(resolved *runner.Call, identity state.RequestIden
 	return co.beginAttempt(resolved, identity, &corepb.Attempt{
 		Discovered: []*corepb.Read{outcome.MissingRead}, FirstRun: outcome.MissingReadRun,
 	})
+}
+
+// finishLocalRun is finishCall for the outcome of the runner's last run.
+func (co *coordinator) finishLocalRun(c *runner.Call, identity state.RequestIdentity, outcome *corepb.Outcome, seed audit.Hash) state.Result {
+	result := co.finishCall(c, identity, outcome, seed, co.runner.GetLockedEntity())
+	if result.Record != nil && c.IsQuery() {
+		result.OtherEntities = co.runner.ListOtherEntities(c)
+	}
+	return result
 }
 
 // finishCall turns the final outcome of a call into its answer, on the home partition.
@@ -161,7 +170,7 @@ func (m *Machine) RunQuery(query *wire.Query, caller wire.Caller, unixNanos int6
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ || len(uncheckedKeys) > 0 {
 		return state.Result{}, false
 	}
-	return m.coordinator.finishCall(&resolved, state.RequestIdentity{}, outcome, seed, m.runner.GetLockedEntity()), true
+	return m.coordinator.finishLocalRun(&resolved, state.RequestIdentity{}, outcome, seed), true
 }
 
 // planRoute overwrites route with the home, the other partitions in order of their first use, and the decider. attempt may be nil.

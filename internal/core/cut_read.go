@@ -184,7 +184,7 @@ func (r CutReader) runHandler(inputs *wire.IndexInputs, caller wire.Caller, unix
 	case outcome.ReferenceVersion != 0 && outcome.ReferenceVersion < cut.ReferenceVersion: // Only lost history leaves it behind the owner.
 		return newMissingResult(&wire.MissingIndexScan{IsCutLost: true})
 	default:
-		return m.coordinator.finishCall(&c, state.RequestIdentity{}, outcome, seed, m.runner.GetLockedEntity())
+		return m.coordinator.finishLocalRun(&c, state.RequestIdentity{}, outcome, seed)
 	}
 }
 

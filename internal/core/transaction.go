@@ -362,7 +362,13 @@ func (co *coordinator) finishAttempt(held *holds.Hold, outcome *corepb.Outcome, 
 		stepRestartAttempt.Record()
 		return co.beginAttempt(resolved, held.Identity, planRestart(attempt, outcome))
 	}
-	return co.finishCall(resolved, held.Identity, outcome, co.runner.ComputeRunSeed(resolved, co.entry.SkipSeed()), "")
+	result := co.finishCall(resolved, held.Identity, outcome, co.runner.ComputeRunSeed(resolved, co.entry.SkipSeed()), "")
+	if result.Record != nil && resolved.IsQuery() {
+		if query := (&runner.Call{}); co.calls.ResolveAttempt(query, &schema.Resolver{}, attempt) == nil {
+			result.OtherEntities = query.ListOtherEntities(attempt.Discovered)
+		}
+	}
+	return result
 }
 
 // planRestart returns the argument of beginAttempt that follows an attempt with a missing read.

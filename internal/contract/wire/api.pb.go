@@ -1205,6 +1205,8 @@ type Response struct {
 	IndexReadCount uint32 `protobuf:"varint,241,opt,name=index_read_count,json=indexReadCount,proto3" json:"index_read_count,omitempty"`
 	// From protocol 5: the handler of this query has called ctx.Now.
 	HasReadTime bool `protobuf:"varint,242,opt,name=has_read_time,json=hasReadTime,proto3" json:"has_read_time,omitempty"`
+	// Between nodes only, for the log of reads: the entities beside its home that a query has declared or read.
+	OtherEntities []string `protobuf:"bytes,260,rep,name=other_entities,json=otherEntities,proto3" json:"other_entities,omitempty"`
 	// Types that are valid to be assigned to Detail:
 	//
 	//	*Response_Proof
@@ -1392,6 +1394,13 @@ func (x *Response) GetHasReadTime() bool {
 		return x.HasReadTime
 	}
 	return false
+}
+
+func (x *Response) GetOtherEntities() []string {
+	if x != nil {
+		return x.OtherEntities
+	}
+	return nil
 }
 
 func (x *Response) GetDetail() isResponse_Detail {
@@ -3261,7 +3270,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xbb\v\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xe3\v\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -3285,7 +3294,8 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x12is_home_unverified\x18\xe6\x01 \x01(\bR\x10isHomeUnverified\x12K\n" +
 	"\x12missing_index_scan\x18\xf0\x01 \x01(\v2\x1c.quorate.v1.MissingIndexScanR\x10missingIndexScan\x12)\n" +
 	"\x10index_read_count\x18\xf1\x01 \x01(\rR\x0eindexReadCount\x12#\n" +
-	"\rhas_read_time\x18\xf2\x01 \x01(\bR\vhasReadTime\x12)\n" +
+	"\rhas_read_time\x18\xf2\x01 \x01(\bR\vhasReadTime\x12&\n" +
+	"\x0eother_entities\x18\x84\x02 \x03(\tR\rotherEntities\x12)\n" +
 	"\x05proof\x18\x14 \x01(\v2\x11.quorate.v1.ProofH\x00R\x05proof\x12&\n" +
 	"\x04root\x18\x15 \x01(\v2\x10.quorate.v1.RootH\x00R\x04root\x12H\n" +
 	"\x10partition_status\x18\x16 \x01(\v2\x1b.quorate.v1.PartitionStatusH\x00R\x0fpartitionStatus\x122\n" +

@@ -19,6 +19,8 @@ type Result struct {
 	MissingIndexScan *wire.MissingIndexScan
 	// HasReadTime is that of the Outcome of a query.
 	HasReadTime bool
+	// OtherEntities is Response.other_entities, beside the Record of a query.
+	OtherEntities []string
 	// RequestID is the ID of the command or operation that Record answers. A query has none.
 	RequestID [CommandIDBytes]byte
 	Replayed  bool

@@ -39,8 +39,11 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
 
 // GetTokenID returns the public identifier of a validated credential.
 func GetTokenID(credential *wire.Credential) string {
-	return hex.EncodeToString(credential.TokenHash[:tokenIDBytes])
+	return hex.EncodeToString(GetBinaryTokenID(credential))
 }
+
+// GetBinaryTokenID is GetTokenID before its encoding.
+func GetBinaryTokenID(credential *wire.Credential) []byte { return credential.TokenHash[:tokenIDBytes] }
 
 // HasRole reports whether credential has role, for at least one module and for all tenants.
 func HasRole(credential *wire.Credential, role Role) bool {

@@ -60,6 +60,9 @@ type Cluster struct {
 	OIDC OIDC `json:"oidc,omitzero"`
 	// TenantRequestsPerSecond bounds the requests of one tenant to one node.
 	TenantRequestsPerSecond int `json:"tenant_requests_per_second,omitempty"`
+	// StrictReadLog answers a read only once the archive has its record. It is off by default, because each read then waits for a write
+	// there, and an outage of the archive stops all reads. Set it where no record may be lost (journal/read-log.md).
+	StrictReadLog bool `json:"strict_read_log,omitempty"`
 	// PreferredZone, if set, has the leaders unless it is down, overloaded, or 100 ms slower than another zone.
 	PreferredZone string `json:"preferred_zone,omitempty"`
 	// ZoneOrder, if set, lists all zones of a new cluster from the best for its leaders to the worst. Measured round trips replace it.

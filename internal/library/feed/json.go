@@ -43,6 +43,9 @@ type Converter struct {
 	Tenant string
 	// Tables, unless it is empty, selects the changes of these tables, and the records that have one.
 	Tables []*wire.ExportedTable
+	// RowCount counts the records or the exported rows of a page, and Entities has the entities that they name, some repeatedly.
+	RowCount int
+	Entities []string
 
 	// versions are those of the current record, which begins at recordOffset of the output.
 	versions     []*schema.Module
@@ -250,6 +253,7 @@ func (c *Converter) appendRun(output []byte, record *Record) ([]byte, error) {
 	}
 	if len(record.Home) > 0 {
 		output = appendText(output, "home", record.Home)
+		c.addEntity(record.Home)
 	}
 	if record.HasResult {
 		handler := version.GetHandler(string(record.Handler))
@@ -263,7 +267,7 @@ func (c *Converter) appendRun(output []byte, record *Record) ([]byte, error) {
 		output = append(appendText(output, "message", record.RejectionMessage), '}')
 	}
 	if outcome := record.EffectOutcome; outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED {
-		output = appendEffect(append(appendName(output, "effect_result"), '{'), record.EffectResult)
+		output = c.appendEffect(append(appendName(output, "effect_result"), '{'), record.EffectResult)
 		name := strings.ToLower(strings.TrimPrefix(outcome.String(), "EFFECT_OUTCOME_"))
 		output = append(appendText(output, "outcome", name), '}')
 	}
@@ -286,13 +290,25 @@ func appendList[T any](
 	return append(output, ']')
 }
 
-func appendEntity(output, entity []byte) []byte {
+// addEntity omits an entity that is among the last few, as a record's home and a busy provider are.
+func (c *Converter) addEntity(entity []byte) {
+	const recentCount = 4
+	for _, recent := range c.Entities[max(len(c.Entities)-recentCount, 0):] {
+		if recent == string(entity) {
+			return
+		}
+	}
+	c.Entities = append(c.Entities, string(entity))
+}
+
+func (c *Converter) appendEntity(output, entity []byte) []byte {
+	c.addEntity(entity)
 	entityType, id := splitEntity(entity)
 	return appendText(appendText(output, "entity_type", entityType), "entity_id", id)
 }
 
-func appendEffect(output []byte, effect Effect) []byte {
-	return appendText(appendEntity(appendText(output, "effect", effect.Name), effect.Entity), "key", effect.Key)
+func (c *Converter) appendEffect(output []byte, effect Effect) []byte {
+	return appendText(c.appendEntity(appendText(output, "effect", effect.Name), effect.Entity), "key", effect.Key)
 }
 
 func appendSend(output []byte, send Send) []byte {
@@ -309,14 +325,14 @@ func (c *Converter) appendSends(output []byte, sends []Send) []byte {
 
 func (c *Converter) appendEffects(output []byte, effects []Effect) []byte {
 	isListed := func(effect Effect) bool { return c.isVisible(c.findOwner(effect.Entity)) }
-	return appendList(output, "effects", effects, isListed, appendEffect)
+	return appendList(output, "effects", effects, isListed, c.appendEffect)
 }
 
 func (c *Converter) appendTimers(output []byte, timers []Timer) []byte {
 	isListed := func(timer Timer) bool { return c.isVisible(c.findOwner(timer.Entity)) }
 	return appendList(output, "timers", timers, isListed, func(output []byte, timer Timer) []byte {
 		name, key, _ := bytes.Cut(timer.Key, []byte{':'})
-		if output = appendKey(appendText(appendEntity(output, timer.Entity), "timer", name), key); timer.IsCancelled {
+		if output = appendKey(appendText(c.appendEntity(output, timer.Entity), "timer", name), key); timer.IsCancelled {
 			return append(appendName(output, "is_cancelled"), "true"...)
 		}
 		return appendSend(appendTime(output, "due_at", timer.DueUnixNanos), timer.Send)
@@ -334,7 +350,7 @@ func (c *Converter) appendChange(output []byte, change Change) ([]byte, error) {
 		return nil, fmt.Errorf("none of %d versions declares the table %s/%s", len(c.versions), entityType, change.Table)
 	}
 	output = appendText(append(appendSeparator(output), '{'), "module", owner.Manifest.Module)
-	output = appendKey(appendText(appendEntity(output, change.Entity), "table", change.Table), change.Key)
+	output = appendKey(appendText(c.appendEntity(output, change.Entity), "table", change.Table), change.Key)
 	if change.IsDeleted {
 		return append(appendName(output, "is_deleted"), "true}"...), nil
 	}

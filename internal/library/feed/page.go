@@ -34,6 +34,7 @@ func (c *Converter) FormatChangePage(read *wire.ReadFeedRequest, response *wire.
 			break
 		}
 	}
+	c.RowCount = int(recordCount)
 	if position == after && !response.GetIsCaughtUp() {
 		return nil, fmt.Errorf("the leader has no record of leaf %d", after.LeafIndex)
 	}
@@ -56,6 +57,7 @@ func (c *Converter) FormatRowPage(response *wire.FeedResponse) ([]byte, error) {
 	for row, err := range DecodeRows(response.Rows) {
 		if c.recordOffset = len(output); err == nil {
 			output, err = c.appendChange(output, row)
+			c.RowCount++
 		}
 		if err != nil {
 			return nil, err

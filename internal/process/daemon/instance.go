@@ -261,6 +261,11 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return err
 	}
+	readLog, err := i.openReadLog()
+	if err != nil {
+		return err
+	}
+	defer readLog.Close()
 	defer host.startSynchronizing()()
 	watchContext, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
@@ -277,7 +282,11 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 		ListArchiveLocations: i.listLocations, AssessArchive: i.assessArchive, Links: i.node, AllowsSpares: i.config.AllowsSpares,
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
 		Webhooks: i.gatewayClient, Issuer: verifier, TenantRequestsPerSecond: i.config.Cluster.GetTenantRequestsPerSecond(),
-		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,
+		Logger: i.logger, ReadLog: readLog,
+		Metrics: metrics.newHandler(func(emit emitter) {
+			i.collectHost(emit, host, clientServer)
+			collectReadLog(emit, readLog.GetStatistics())
+		}),
 	})
 	httpServer := &http.Server{Handler: i.createHandler(clientServer, self.URL, host), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}
 	server.ConfigureHTTPServer(httpServer)

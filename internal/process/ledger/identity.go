@@ -136,12 +136,7 @@ func (a *Archive) ProbeWrite(ctx context.Context, cluster *config.Cluster, node 
 
 // writeOwned writes an empty object, unless the location fails CheckOwner.
 func (a *Archive) writeOwned(ctx context.Context, cluster *config.Cluster, name string) error {
-	return a.usePinned(ctx, func(pinned *Archive) error {
-		if err := pinned.CheckOwner(ctx, cluster); err != nil {
-			return err
-		}
-		return pinned.store.Write(ctx, name, nil)
-	})
+	return a.WriteOwnedObject(ctx, cluster, name, nil)
 }
 
 // HasFounded reports whether the archive shows that node has had its first start, and that cluster has a

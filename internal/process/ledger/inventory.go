@@ -23,10 +23,11 @@ var ErrIncomplete = errors.New("the archive is incomplete")
 
 var archiveNamePattern = regexp.MustCompile(strings.ReplaceAll(
 	`^ledger/(identity|(scopes|resolutions|pauses|versions)/(HEX-[0-9a-f]+)?|\d{5}/((epochs|gaps|losses|markers)/(HEX)?|`+
-		`HEX/([0-9a-f]{13}/(HEX-HEX-HEX-HEX)?|packs/([0-9a-f]{13}-[0-9a-f]{13}-HEXHEX)?)?)?)?$`,
+		`HEX/([0-9a-f]{13}/(HEX-HEX-HEX-HEX)?|packs/([0-9a-f]{13}-[0-9a-f]{13}-HEXHEX)?)?)?)?$|`+
+		`^reads/(\d{8}/(\d{4}/(HEX(-[0-9a-f]{8}){3})?)?)?$`,
 	"HEX", "[0-9a-f]{16}"))
 
-// IsArchiveName reports whether name is that of an object of the ledger or, ending with "/", of a directory of them.
+// IsArchiveName reports whether name is that of an object of the ledger or of the log of reads or, ending with "/", of a directory of them.
 func IsArchiveName(name string) bool { return archiveNamePattern.MatchString(name) }
 
 // listPartitions returns the partitions that have a directory.

@@ -117,6 +117,9 @@ func (c repairedContent) CopyMissing(ctx context.Context, mirror *quorumstore.Mi
 	for _, result := range results {
 		maps.Copy(next, result)
 	}
+	if next[ReadsPrefix], err = r.copyReads(ctx); err != nil {
+		return nil, err
+	}
 	return json.Marshal(next)
 }
 

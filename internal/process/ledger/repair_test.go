@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -141,4 +142,27 @@ func TestAnotherClustersArchiveNeitherJoinsNorIsWrittenTo(t *testing.T) {
 	require.Equal(t, quorumstore.StateRefused, status.State)
 	require.True(t, strings.HasPrefix(status.Detail, ledger.ErrForeign.Error()), status.Detail)
 	require.Equal(t, foreign.CopyObjects(), p.backends[2].CopyObjects())
+}
+
+func TestRepairCopiesRecentReadsAndFillsAnEmptiedLocationWithAll(t *testing.T) {
+	p := newReplicatedPartition(t)
+	writeReads := func(recordTime time.Time) {
+		name := ledger.GetReadsDirectory(recordTime) + "0000000000000001-00000001-00000001-00000001"
+		require.True(t, ledger.IsArchiveName(name))
+		require.NoError(t, p.archive.WriteOwnedObject(t.Context(), cluster, name, []byte("batch")))
+	}
+	for dayCount := range 30 {
+		writeReads(time.Now().AddDate(0, 0, -1-dayCount))
+	}
+	p.requireRepair()
+	p.backends[1].SetFaults(faultstore.Faults{IsDown: true})
+	writeReads(time.Now())
+	p.backends[1].SetFaults(faultstore.Faults{})
+	p.backends[1].TakeCounts()
+	p.requireRepair()
+	callCount, _ := p.backends[1].TakeCounts()
+	require.Less(t, callCount, 60, "a listing of each old directory alone would take that many")
+	p.backends[1].ReplaceObjects(map[string][]byte{})
+	require.NoError(t, p.maintainer.Probe(t.Context()))
+	p.requireRepair()
 }

@@ -55,9 +55,10 @@ type ClusterOptions struct {
 	Original *config.Cluster
 	// KeepsOriginalOIDC takes OIDC from Original, although its issuer may have been retired since the backup.
 	KeepsOriginalOIDC bool
-	// A restore takes TenantRequestsPerSecond from Original.
+	// A restore takes TenantRequestsPerSecond and StrictReadLog from Original.
 	OIDC                    config.OIDC
 	TenantRequestsPerSecond int
+	StrictReadLog           bool
 	// RestoreTime is set with Original, and follows that of every restore that the archive records.
 	RestoreTime time.Time
 	// HoldCauses is set with Original.
@@ -187,7 +188,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		PreferredZone:   options.PreferredZone,
 		ZoneOrder:       options.ZoneOrder,
 	}
-	cluster.OIDC, cluster.TenantRequestsPerSecond = options.OIDC, options.TenantRequestsPerSecond
+	cluster.OIDC, cluster.TenantRequestsPerSecond, cluster.StrictReadLog = options.OIDC, options.TenantRequestsPerSecond, options.StrictReadLog
 	for index, url := range options.NodeURLs {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), URL: strings.TrimSuffix(url, "/")})
 	}
@@ -200,7 +201,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	if original := options.Original; original != nil {
 		cluster.ID, cluster.Placement = config.MakeSuccessorID(original.ID, options.RestoreTime), original.Placement
 		cluster.HoldCauses = options.HoldCauses
-		cluster.TenantRequestsPerSecond = original.TenantRequestsPerSecond
+		cluster.TenantRequestsPerSecond, cluster.StrictReadLog = original.TenantRequestsPerSecond, original.StrictReadLog
 		if options.KeepsOriginalOIDC {
 			cluster.OIDC = original.OIDC
 		}

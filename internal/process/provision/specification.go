@@ -29,6 +29,7 @@ type specification struct {
 
 	OIDC                    config.OIDC `json:"oidc"`
 	TenantRequestsPerSecond int         `json:"tenant_requests_per_second"`
+	StrictReadLog           bool        `json:"strict_read_log"`
 }
 
 // LoadClusterOptions reads a cluster's specification. Omitted fields stay zero.
@@ -53,7 +54,7 @@ func parseSpecification(content []byte) (ClusterOptions, error) {
 	options := ClusterOptions{
 		PartitionCount: source.PartitionCount, ReplicaCount: source.ReplicaCount, Gateways: source.Gateways, Archive: source.Archive, Backup: source.Backup,
 		DedupRetention: time.Duration(source.DedupRetention), ReplaceAfter: time.Duration(source.ReplaceAfter), PreferredZone: source.PreferredZone,
-		ZoneOrder: source.ZoneOrder, OIDC: source.OIDC, TenantRequestsPerSecond: source.TenantRequestsPerSecond,
+		ZoneOrder: source.ZoneOrder, OIDC: source.OIDC, TenantRequestsPerSecond: source.TenantRequestsPerSecond, StrictReadLog: source.StrictReadLog,
 	}
 	for _, node := range source.Nodes {
 		options.NodeURLs, options.NodeZones = append(options.NodeURLs, node.URL), append(options.NodeZones, node.Zone)
@@ -87,7 +88,7 @@ func (s *specification) checkGivenValues(document *jsonfile.Document) error {
 		{"dedup_retention", s.DedupRetention == 0}, {"replace_after", s.ReplaceAfter == 0},
 		{"zone_order", len(s.ZoneOrder) == 0},
 		{"data_directory", s.DataDirectory == ""}, {"oidc", s.OIDC == config.OIDC{}}, {"tenant_requests_per_second", s.TenantRequestsPerSecond == 0},
-		{"archive.url", s.Archive.URL == ""}, {"archive.key_file", s.Archive.KeyFile == ""},
+		{"strict_read_log", !s.StrictReadLog}, {"archive.url", s.Archive.URL == ""}, {"archive.key_file", s.Archive.KeyFile == ""},
 		{"backup", !s.Backup.IsEnabled()}, {"backup.key_file", s.Backup.KeyFile == ""}, {"backup.interval", s.Backup.Interval == 0},
 		{"backup.full_interval", s.Backup.FullInterval == 0}, {"backup.max_mib_per_second", s.Backup.MaxMiBPerSecond == 0},
 	} {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/placement"
+	"github.com/nivara-health/quorate/internal/process/readlog"
 )
 
 // executeOnPartition sends request to the partition in the path, unless a parameter was invalid.
@@ -31,7 +33,15 @@ func (s *Server) fetchProof(r *http.Request) (*wire.Proof, *problem) {
 	if failure := s.authorizer.authorizeLeaf(r.Context(), response.GetProof().GetLeaf()); failure != nil {
 		return nil, failure
 	}
-	return response.GetProof(), s.authorizer.authorizeCodeHash(r.Context(), response.GetProof().GetCodeHash())
+	proof := response.GetProof()
+	if failure := s.authorizer.authorizeCodeHash(r.Context(), proof.GetCodeHash()); failure != nil {
+		return nil, failure
+	}
+	read := &readlog.Read{RowCount: 1, Detail: fmt.Sprintf("partition %d, leaf %d", proof.GetPartition(), proof.GetLeafIndex())}
+	if version := s.backend.GetCatalog().GetVersion(proof.GetCodeHash()); version != nil {
+		read.Source.Module = version.Manifest.Module
+	}
+	return proof, s.recordRead(r, readlog.KindProof, read)
 }
 
 func (s *Server) getProof(_ http.ResponseWriter, r *http.Request) (any, *problem) {
@@ -77,7 +87,7 @@ func (s *Server) getReceipt(_ http.ResponseWriter, r *http.Request) (any, *probl
 	}
 	receipt := convertReceipt(response.Receipt)
 	receipt.IsHomeUnverified = response.IsHomeUnverified
-	return receipt, nil
+	return receipt, s.recordRead(r, readlog.KindReceipt, &readlog.Read{RowCount: 1, Entities: []string{home}, Detail: "command " + id.String()})
 }
 
 func (s *Server) getRoot(_ http.ResponseWriter, r *http.Request) (any, *problem) {

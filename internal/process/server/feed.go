@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/access"
 	"github.com/nivara-health/quorate/internal/library/feed"
 	"github.com/nivara-health/quorate/internal/library/schema"
+	"github.com/nivara-health/quorate/internal/process/readlog"
 )
 
 // maxFeedRequestCount bounds a node's unfinished requests for pages. Most of them wait for a record.
@@ -88,6 +89,7 @@ func (s *Server) authorizeTables(ctx context.Context, tables []*wire.ExportedTab
 // partitionFeed performs the steps of one HTTP request.
 type partitionFeed struct {
 	server    *Server
+	request   *http.Request
 	ctx       context.Context
 	partition uint32
 }
@@ -104,7 +106,7 @@ func (f partitionFeed) executeRequest(message *wire.FeedRequest) (*wire.FeedResp
 func (s *Server) getChanges(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	input, query := parameters{request: r}, r.URL.Query()
 	input.checkNames("cursor", "from", "limit", "wait_ms", "table")
-	source := partitionFeed{s, r.Context(), input.getPartition(s.backend)}
+	source := partitionFeed{s, r, r.Context(), input.getPartition(s.backend)}
 	isFromEnd, tables := input.getChoice("from", "start", "end"), input.getTables()
 	read := &wire.ReadFeedRequest{
 		WaitMillis:     uint32(input.getNumber("wait_ms", 0, feed.MaxWaitMillis)),
@@ -132,7 +134,7 @@ func (s *Server) getChanges(_ http.ResponseWriter, r *http.Request) (any, *probl
 	if failure != nil {
 		return nil, failure
 	}
-	return source.convertPage(func(converter *feed.Converter) ([]byte, error) {
+	return source.convertPage(readlog.KindFeed, tables, func(converter *feed.Converter) ([]byte, error) {
 		converter.Tables = tables
 		return converter.FormatChangePage(read, response)
 	})
@@ -148,7 +150,7 @@ func (f partitionFeed) checkInput(input *parameters, tables []*wire.ExportedTabl
 func (s *Server) getRows(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	input, query := parameters{request: r}, r.URL.Query()
 	input.checkNames("table", "page_token")
-	source, tables := partitionFeed{s, r.Context(), input.getPartition(s.backend)}, input.getTables()
+	source, tables := partitionFeed{s, r, r.Context(), input.getPartition(s.backend)}, input.getTables()
 	token, err := feed.ParsePageToken(query.Get("page_token"), source.partition)
 	if query.Has("page_token") == query.Has("table") {
 		input.fail("exactly one of the parameters table and page_token is required")
@@ -170,7 +172,9 @@ func (s *Server) getRows(_ http.ResponseWriter, r *http.Request) (any, *problem)
 	if failure != nil {
 		return nil, failure
 	}
-	return source.convertPage(func(converter *feed.Converter) ([]byte, error) { return converter.FormatRowPage(response) })
+	return source.convertPage(readlog.KindExport, response.GetTables(), func(converter *feed.Converter) ([]byte, error) {
+		return converter.FormatRowPage(response)
+	})
 }
 
 func (s *Server) postFeedAction(action wire.EffectAction) endpoint {

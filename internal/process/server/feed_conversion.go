@@ -16,30 +16,30 @@ type pageFormatter func(*feed.Converter) ([]byte, error)
 
 // convertPage looks for the name of a row's field in the node's catalog, then in the control group's, and then in
 // the partition's staged versions, which outlast a deployment that the control group has lost.
-func (f partitionFeed) convertPage(format pageFormatter) (any, *problem) {
-	page, hasUndeclaredField, failure := f.convertWithCatalog(format, nil)
-	if hasUndeclaredField {
+func (f partitionFeed) convertPage(kind string, tables []*wire.ExportedTable, format pageFormatter) (any, *problem) {
+	page, converter, failure := f.convertWithCatalog(format, nil)
+	if failure == nil && converter.HasUndeclaredField {
 		if failure := confirmCatalog(f.ctx, f.server.backend); failure != nil {
 			return nil, failure
 		}
-		page, hasUndeclaredField, failure = f.convertWithCatalog(format, nil)
+		page, converter, failure = f.convertWithCatalog(format, nil)
 	}
-	if hasUndeclaredField {
+	if failure == nil && converter.HasUndeclaredField {
 		var lostVersions []*schema.Module
 		if lostVersions, failure = f.fetchLostVersions(); failure == nil {
-			page, _, failure = f.convertWithCatalog(format, lostVersions)
+			page, converter, failure = f.convertWithCatalog(format, lostVersions)
 		}
 	}
 	if failure != nil {
 		return nil, failure
 	}
-	return page, nil
+	return page, f.recordPage(kind, tables, converter)
 }
 
 // convertWithCatalog calls format with the node's turn to convert.
 func (f partitionFeed) convertWithCatalog(
 	format pageFormatter, lostVersions []*schema.Module,
-) (page []byte, hasUndeclaredField bool, _ *problem) {
+) (page []byte, _ *feed.Converter, _ *problem) {
 	mutex, modules := &f.server.feedConversionMutex, f.server.backend.GetCatalog()
 	fetched := map[execution.CodeHash]*schema.Module{}
 	getVersion := func(codeHash []byte) (_ *schema.Module, err error) {
@@ -58,7 +58,7 @@ func (f partitionFeed) convertWithCatalog(
 	mutex.Lock()
 	defer mutex.Unlock()
 	if err := f.ctx.Err(); err != nil {
-		return nil, false, newProblem(wire.Code_CODE_UNAVAILABLE, "%v", err)
+		return nil, nil, newProblem(wire.Code_CODE_UNAVAILABLE, "%v", err)
 	}
 	converter := &feed.Converter{
 		Partition: f.partition, GetVersion: getVersion, ListVersions: listVersions,
@@ -66,9 +66,9 @@ func (f partitionFeed) convertWithCatalog(
 	}
 	page, err := format(converter)
 	if err != nil {
-		return nil, false, newProblem(wire.Code_CODE_UNAVAILABLE, "partition %d: %v", f.partition, err)
+		return nil, nil, newProblem(wire.Code_CODE_UNAVAILABLE, "partition %d: %v", f.partition, err)
 	}
-	return page, converter.HasUndeclaredField, nil
+	return page, converter, nil
 }
 
 // fetchVersion serves a catalog that lags or has been rolled back. A partition keeps every version that it has run.

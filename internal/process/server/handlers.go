@@ -83,6 +83,11 @@ func (s *Server) runHandler(w http.ResponseWriter, input *parameters, request *w
 		w.Header().Set(protocol.HeaderPartition, strconv.Itoa(int(request.Group)))
 		return nil, failure
 	}
+	if query := request.GetQuery(); query != nil {
+		if failure := s.recordQuery(input.request, query, response); failure != nil {
+			return nil, failure
+		}
+	}
 	var result []byte
 	if response.Rejection == nil {
 		releaseResult, failure := reserveResult(input.request, response.Result)

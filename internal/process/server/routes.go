@@ -69,6 +69,7 @@ func (s *Server) listClusterRoutes() []route {
 		{"POST /v1/tokens/{token_id}/revoke", access.RoleAdmin, s.postRevocation},
 		{"POST /v1/partitions/{partition}/callers/hold", access.RoleAdmin, s.postCallerAction(wire.EffectAction_EFFECT_ACTION_HOLD_CALLER)},
 		{"POST /v1/partitions/{partition}/callers/release", access.RoleAdmin, s.postCallerAction(wire.EffectAction_EFFECT_ACTION_RELEASE_CALLER)},
+		{flushReadsRoute, access.RoleAudit, s.postReadLogFlush},
 		{"GET /v1/operator-actions", access.RoleAudit, s.getOperatorActions},
 		{"GET /v1/process", access.RoleMonitor, s.getProcess},
 		{"GET /v1/process/restartable", access.RoleMonitor, s.getRestartable},
@@ -145,7 +146,7 @@ func (s *Server) newRouter(config Config) http.Handler {
 func (s *Server) guardRoute(guarded route, allowsScopedToken bool) endpoint {
 	// The steps of an export only read, and require its audited beginning.
 	isRead := strings.HasPrefix(guarded.pattern, http.MethodGet) || guarded.pattern == "POST "+export.StepPath ||
-		guarded.pattern == confirmOutcomeRoute
+		guarded.pattern == confirmOutcomeRoute || guarded.pattern == flushReadsRoute
 	if !slices.Contains(access.Roles, guarded.role) && (guarded.role != access.RoleAny || !isRead) {
 		panic(fmt.Sprintf("route %s has role %q, expected one of %v", guarded.pattern, guarded.role, access.Roles))
 	}

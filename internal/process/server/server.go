@@ -25,6 +25,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/connlimit"
 	"github.com/nivara-health/quorate/internal/process/fairshare"
 	"github.com/nivara-health/quorate/internal/process/issuer"
+	"github.com/nivara-health/quorate/internal/process/readlog"
 	"github.com/nivara-health/quorate/internal/process/tenantlimit"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 )
@@ -74,6 +75,7 @@ type Config struct {
 	Credentials   *access.Registry
 	ClusterSecret []byte
 	Host          Host
+	ReadLog       *readlog.Log
 	// Issuer is nil unless the cluster accepts OIDC tokens.
 	Issuer *issuer.Verifier
 	// TenantRequestsPerSecond must be positive.
@@ -99,6 +101,7 @@ type Server struct {
 	nodeURL              string
 	authorizer           *authorizer
 	host                 Host
+	readLog              *readlog.Log
 	assessArchive        func(zone string) client.ArchiveSurvival
 	links                Links
 	listArchiveLocations func() []client.ArchiveLocation
@@ -137,7 +140,7 @@ func New(config Config) *Server {
 	}
 	s.host, s.processID, s.nodeURL = config.Host, rand.Text(), strings.TrimSuffix(config.NodeURL, "/")
 	s.conversions, s.listArchiveLocations = make(chan struct{}, maxConversionCount), config.ListArchiveLocations
-	s.assessArchive = config.AssessArchive
+	s.assessArchive, s.readLog = config.AssessArchive, config.ReadLog
 	s.streamSlots, s.feedSlots = fairshare.NewBudget(tenantPercent), fairshare.NewBudget(tenantFeedPercent)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 

@@ -60,7 +60,7 @@ func (s streamService) Stream(ctx context.Context, batches *batchStream) error {
 			fmt.Errorf("node %v is stopping or has too many streams, in all (limit is %d) or of this caller", s.nodeID, maxStreams))
 	}
 	current := &stream{
-		server: s.Server, batches: batches,
+		server: s.Server, batches: batches, remoteHost: getRemoteHost(batches.Peer().Addr),
 		wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(),
 		account: s.streamMemory.OpenAccount(holder.shareholder), memoryLimit: getStreamMemoryLimit(holder.shareholder),
 	}
@@ -80,8 +80,9 @@ var errStopping = connect.NewError(connect.CodeUnavailable, errors.New(protocol.
 
 // stream is one client's stream, with a receiving and a sending goroutine.
 type stream struct {
-	server  *Server
-	batches *batchStream
+	server     *Server
+	batches    *batchStream
+	remoteHost string
 	// holder changes with a renewal of the token, but keeps its tenant and its quota.
 	holder atomic.Pointer[principal]
 	// account and memoryLimit are those of the first holder.
@@ -134,7 +135,7 @@ func (s *stream) receiveBatches(ctx context.Context) error {
 		}
 		for _, request := range batch.Requests {
 			request.Caller, request.Trace = holder.caller, tracecontext.Sanitize(request.Trace)
-			readDelay += s.handleRequest(credential, holder.quota, hasLease, request)
+			readDelay += s.handleRequest(holder, credential, hasLease, request)
 		}
 		if batch.SendMicros != 0 {
 			s.tickSendMicros.Store(batch.SendMicros + uint64(s.server.backend.GetTickDelay().Microseconds()))
@@ -166,15 +167,19 @@ func (s *stream) renewToken(ctx context.Context, token string) error {
 	return nil
 }
 
-// handleRequest takes a nil credential once the token is no longer valid, and a nil quota without a tenant.
+// handleRequest takes a nil credential once the token is no longer valid.
 // It returns the time for which the request delays the stream's later ones.
-func (s *stream) handleRequest(credential *wire.Credential, quota *tenantlimit.Quota, hasLease bool, request *wire.Request) time.Duration {
-	tag, size, isCommand := request.Tag, request.SizeVT(), request.GetCommand() != nil
+func (s *stream) handleRequest(holder *principal, credential *wire.Credential, hasLease bool, request *wire.Request) time.Duration {
+	tag, size, query, quota := request.Tag, request.SizeVT(), request.GetQuery(), holder.quota
 	respond := func(response *wire.Response) {
 		if response.IndexReadCount > 0 && quota != nil {
 			quota.ChargeRequests(int(response.IndexReadCount), s.server.authorizer.tenants.getElapsed())
 		}
-		s.queueResponse(tag, size, isCommand, response)
+		if query != nil && response.Code == wire.Code_CODE_OK {
+			s.answerQuery(holder, query, tag, size, response)
+		} else {
+			s.queueResponse(tag, size, query == nil, response)
+		}
 	}
 	quotaRefusal := s.server.authorizer.tenants.admitRequest(quota, size)
 	refusal := cmp.Or(s.admitRequest(size), validateRequest(request),

@@ -1,6 +1,7 @@
 package servertest
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/catalog"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema/schematest"
+	"github.com/nivara-health/quorate/internal/process/readlog"
 	"github.com/nivara-health/quorate/internal/process/server"
 )
 
@@ -71,7 +73,13 @@ func StartConfiguredCluster(t testing.TB, nodeCount int, configure func(*server.
 		tokenHash := sha256.Sum256([]byte(Token))
 		node.Credentials = access.NewRegistry(tokenHash[:])
 		node.Credentials.Merge(nil)
+		readLog, err := readlog.Open(readlog.Config{
+			Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), WriteObject: func(context.Context, string, ...[]byte) error { return nil },
+		})
+		require.NoError(t, err)
+		t.Cleanup(readLog.Close)
 		serverConfig := server.Config{
+			ReadLog: readLog,
 			Backend: node, NodeID: group.NodeID(index + 1), NodeURL: node.URL, Credentials: node.Credentials, Host: &node.Host,
 			Metrics:       http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "up 1") }),
 			ClusterSecret: []byte(ClusterSecret),

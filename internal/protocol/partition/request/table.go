@@ -116,6 +116,7 @@ func (t *Table) MakeResponse(r *Request, result state.Result, summary *core.Summ
 	}
 	response := &wire.Response{
 		Replayed: result.Replayed, SessionToken: t.makeSessionToken(r, summary), MissingIndexScan: result.MissingIndexScan, HasReadTime: result.HasReadTime,
+		OtherEntities: result.OtherEntities,
 	}
 	if record := result.Record; record != nil {
 		response.Result, response.Rejection, response.CodeHash = record.Result, record.Rejection, record.Receipt.CodeHash
