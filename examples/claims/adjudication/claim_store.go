@@ -73,6 +73,9 @@ func (c *Claim) isDuplicateOf(stored *Claim) bool {
 
 // findSharedClaim returns nil unless isMatch accepts a shared claim with claimID in some letter case.
 func (s *ClaimStore) findSharedClaim(ctx *sdk.Context, memberID, claimID string, isMatch func(*Claim) bool) *Claim {
+	if summary, _ := s.Summary.Get(ctx, memberID); !summary.HasSharedClaims {
+		return nil
+	}
 	prefix := FormatSharedKey(claimID, "")
 	for start := prefix; start != ""; {
 		page := s.SharedClaims.Scan(ctx, memberID, sdk.Range{Start: start, End: prefix + "\x7f", Limit: claimPageSize})
