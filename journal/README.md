@@ -33,6 +33,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [index-snapshots](index-snapshots.md): One consistent cut for all reads of a query, without locks or repeats
 - [indexes-review](indexes-review.md): A payer module from the docs alone, and an independent test of indexes and their tenants
 - [expiry-transactions](expiry-transactions.md): One transaction for an owner and its dependents, and the steps of a partition with a backlog
+- [one-scanner](one-scanner.md): One bounded cursor loop for every pass, with the ends of old steps
 - [review-expiry-and-packs](review-expiry-and-packs.md): An independent test of row expiry, packs and the manual hold
 - [payer-example](payer-example.md): The payer example
 - [claim-id-case](claim-id-case.md): Claim IDs that differ in letter case

@@ -55,6 +55,19 @@ func TestScanOfIntentsWithZeroValuesHasBoundedPagesAndAFixedEnd(t *testing.T) {
 	require.Equal(t, intentCount, scannedCount)
 }
 
+func TestScanOfIntentsContinuesWithTheParkedOnes(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.run("emit:a/1:parked emit:a/1:pending", "a/1")
+	c.reportResult(0, c.listIntents(0, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW)
+	var sequences []uint64
+	c.scanIntentPages(2, func(page *wire.MatchingPage) {
+		for _, intent := range page.Intents {
+			sequences = append(sequences, intent.Sequence)
+		}
+	})
+	require.Equal(t, []uint64{2, 1}, sequences)
+}
+
 func TestFinishedKeysOutlastAShortDedupRetention(t *testing.T) {
 	c := newTestClusterAtVersion(t, version.Fifth, 0)
 	c.dedupRetention = 10 * time.Second

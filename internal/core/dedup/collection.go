@@ -11,6 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/core/tablescan"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -151,16 +152,12 @@ func (d *Table) collectPeriods(endUnixNanos, roundingNanos int64) {
 
 // countDedupRecords counts one entry's share of [start, end). nextKey is that of the first uncounted record, or nil.
 func (d *Table) countDedupRecords(start, end []byte) (recordCount uint64, nextKey []byte) {
-	isBounded, byteCount := version.BoundedDedupCount.AppliesAt(d.metadata.Version), 0
-	d.store.Scan(start, end, func(key, value []byte) bool {
-		if isBounded && (recordCount == maxCountedRecordsPerEntry || byteCount >= maxCountedBytesPerEntry) {
-			nextKey = bytes.Clone(key)
-			return false
-		}
-		recordCount, byteCount = recordCount+1, byteCount+len(value)
-		return true
-	})
-	return recordCount, nextKey
+	scanner := tablescan.Scanner{Scan: d.store.Scan}
+	if version.BoundedDedupCount.AppliesAt(d.metadata.Version) {
+		scanner.MaxVisitCount, scanner.MaxVisitBytes = maxCountedRecordsPerEntry, maxCountedBytesPerEntry
+	}
+	scanner.ScanRange(start, end, nil)
+	return uint64(scanner.VisitCount), scanner.NextKey
 }
 
 // AdoptRetention raises the floor by a decrease of the retention, which AdvanceFloor would never make up for.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/core/auditlog"
 	"github.com/nivara-health/quorate/internal/core/channels"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -17,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/outbox"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/core/tablescan"
 )
 
 // A step ends at any of these bounds, or once its handlers have used runner.ShortRunFuel, or the entry's budget is spent.
@@ -150,20 +150,15 @@ func (d *deletion) newKeyFilter() func(stored []byte) bool {
 
 // findDueRows returns copies of the step's rows that are below the floor, and the key of the next step, or nil at the end.
 func (d *deletion) findDueRows(isKeyDue func(stored []byte) bool) (due []*corepb.Row, nextKey []byte) {
-	var visitedCount, visitedBytes, offeredCount int
+	offeredCount := 0
+	scanner := tablescan.Scanner{
+		Scan: d.base.Store.Scan, MaxVisitCount: MaxVisitedRowCount, MaxVisitBytes: maxVisitedBytes,
+		EndsBefore: func(_, _ []byte) bool { return offeredCount == MaxOfferedRowCount },
+	}
 	for _, prefix := range d.listPrefixes() {
-		start, end := slices.MaxFunc([][]byte{prefix, d.expiry.Cursor}, bytes.Compare), kv.GetPrefixEnd(prefix)
-		if nextKey != nil || bytes.Compare(start, end) >= 0 {
-			continue
-		}
 		entityType := string(prefix[1 : len(prefix)-1])
 		hasExpiringKeys := slices.Contains(d.version.Manifest.ExpiringKeyTypes, entityType)
-		d.base.Store.Scan(start, end, func(key, value []byte) bool {
-			if visitedCount == MaxVisitedRowCount || visitedBytes >= maxVisitedBytes || offeredCount == MaxOfferedRowCount {
-				nextKey = bytes.Clone(key)
-				return false
-			}
-			visitedCount, visitedBytes = visitedCount+1, visitedBytes+len(value)
+		scanner.ScanPrefix(prefix, d.expiry.Cursor, func(key, value []byte) {
 			isDue := key[0] == state.DependentPrefix
 			if table := state.GetRowTable(key); !isDue && len(table) == 0 {
 				if hasExpiringKeys && isKeyDue(value) {
@@ -175,11 +170,10 @@ func (d *deletion) findDueRows(isKeyDue func(stored []byte) bool) (due []*corepb
 			if isDue {
 				due, offeredCount = append(due, &corepb.Row{Key: bytes.Clone(key), Value: bytes.Clone(value)}), offeredCount+1
 			}
-			return true
 		})
 	}
-	d.expiry.VisitedCount += uint64(visitedCount)
-	return due, nextKey
+	d.expiry.VisitedCount += uint64(scanner.VisitCount)
+	return due, scanner.NextKey
 }
 
 // tryExpireRow takes a result of findDueRows, and is false if it keeps a row of the module.

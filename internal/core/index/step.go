@@ -95,10 +95,10 @@ func (t *Table) addNextEntries(index *storedIndex) (nextKey []byte) {
 	stepBuild.Record()
 	var entryKeys, oversizedRows [][]byte
 	scanner := tablescan.Scanner{
-		Scan: t.store.Scan, MaxVisitCount: MaxVisitedRowCount, MaxVisitBytes: maxVisitedBytes,
-		IsFull: func() bool { return len(entryKeys) >= maxChangedEntryCount },
+		Scan: t.store.Scan, MaxVisitCount: MaxVisitedRowCount, MaxVisitBytes: maxVisitedBytes, CountsKeyBytes: true,
+		EndsBefore: func(_, _ []byte) bool { return len(entryKeys) >= maxChangedEntryCount },
 	}
-	nextKey = scanner.ScanTables(index.definition.EntityType, []string{index.definition.Table}, index.Cursor, func(storeKey, stored []byte) {
+	scanner.ScanTables(index.definition.EntityType, []string{index.definition.Table}, index.Cursor, func(storeKey, stored []byte) {
 		entityID, rowKey, _ := index.splitRowKey(storeKey)
 		keys, isOversized := index.listKeys(&t.newKeys, stored)
 		if isOversized {
@@ -116,7 +116,7 @@ func (t *Table) addNextEntries(index *storedIndex) (nextKey []byte) {
 	for _, entryKey := range entryKeys {
 		t.store.Set(entryKey, entryValue)
 	}
-	return nextKey
+	return scanner.NextKey
 }
 
 // deleteNextEntries returns the next cursor, or nil after the last entry. One range deletion
@@ -138,16 +138,10 @@ func (t *Table) deleteNextEntries(index *storedIndex) (nextKey []byte) {
 // deleteNextKeys deletes one step's keys with prefix from start on, and returns the next of them, or nil.
 func (t *Table) deleteNextKeys(prefix, start []byte) (nextKey []byte) {
 	var keys [][]byte
-	t.store.Scan(start, kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
-		if len(keys) == maxChangedEntryCount {
-			nextKey = bytes.Clone(key)
-			return false
-		}
-		keys = append(keys, bytes.Clone(key))
-		return true
-	})
+	scanner := tablescan.Scanner{Scan: t.store.Scan, MaxVisitCount: maxChangedEntryCount}
+	scanner.ScanRange(start, kv.GetPrefixEnd(prefix), func(key, _ []byte) { keys = append(keys, bytes.Clone(key)) })
 	for _, key := range keys {
 		t.store.Delete(key)
 	}
-	return nextKey
+	return scanner.NextKey
 }

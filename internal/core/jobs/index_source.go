@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/core/tablescan"
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
@@ -85,24 +86,19 @@ func (r *Run) deleteMarkers() (isLastStep bool) {
 	}
 	// The cursor is now a store key, which passes both kinds in ascending order.
 	byteCount := 0
+	scanner := tablescan.Scanner{Scan: r.base.Store.Scan, EndsBefore: func(key, _ []byte) bool {
+		byteCount += len(key)
+		return byteCount > maxDeletedMarkerBytes
+	}}
 	for _, kind := range []byte{movedKind, selectedKind} {
-		prefix := makeRunKey(kind, progress.Directive.Serial, nil)
-		start, end := slices.MaxFunc([][]byte{prefix, progress.Cursor}, bytes.Compare), kv.GetPrefixEnd(prefix)
-		if bytes.Compare(start, end) >= 0 {
-			continue
+		start, end := tablescan.GetRemainingRange(makeRunKey(kind, progress.Directive.Serial, nil), progress.Cursor)
+		if scanner.ScanRange(start, end, nil); scanner.NextKey != nil {
+			r.base.Store.DeleteRange(start, scanner.NextKey)
+			progress.Cursor, r.isChanged = scanner.NextKey, true
+			return false
 		}
-		r.base.Store.Scan(start, end, func(key, _ []byte) bool {
-			if byteCount += len(key); byteCount > maxDeletedMarkerBytes {
-				end = bytes.Clone(key)
-			}
-			return byteCount <= maxDeletedMarkerBytes
-		})
 		if byteCount > 0 {
 			r.base.Store.DeleteRange(start, end)
-		}
-		if byteCount > maxDeletedMarkerBytes {
-			progress.Cursor, r.isChanged = end, true
-			return false
 		}
 	}
 	return true

@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/core/tablescan"
 )
 
 const (
@@ -148,34 +149,30 @@ func (r *Run) readTable(batch *candidateBatch) {
 	if len(options.EndKey) > 0 {
 		upperSuffix = append([]byte(declaration.Table+"\x00"), options.EndKey...)
 	}
-	end := kv.GetPrefixEnd(prefix)
-	for seekKey := slices.MaxFunc([][]byte{prefix, r.progress.Cursor}, bytes.Compare); seekKey != nil && bytes.Compare(seekKey, end) < 0; {
-		start, skippedEntity, skippedCount := seekKey, []byte(nil), 0
-		seekKey = nil
-		r.base.Store.Scan(start, end, func(key, value []byte) bool {
-			if !batch.tryRead(key, len(value)/bytesPerKey) {
-				return false
-			}
-			entity := key[:bytes.IndexByte(key, 0)+1]
-			isBefore, isAfter := bytes.Compare(key[len(entity):], lowerSuffix) < 0, bytes.Compare(key[len(entity):], upperSuffix) >= 0
-			if !isBefore && !isAfter {
-				if entityID := entity[len(declaration.EntityType)+2 : len(entity)-1]; len(value) > 0 && r.job.BelongsTo(r.key.Tenant, entityID, value[1:]) {
-					rowKey := bytes.Clone(key)
-					batch.candidates = append(batch.candidates, candidate{rowKey, rowKey})
-				}
-				return true
-			}
-			if skippedCount++; !bytes.Equal(entity, skippedEntity) {
-				skippedEntity, skippedCount = append(skippedEntity[:0], entity...), 1
-			}
-			if skippedCount < keysPerSeek {
-				return true
-			}
-			if seekKey = kv.GetPrefixEnd(entity); !isAfter {
-				seekKey = slices.Concat(entity, lowerSuffix)
-			}
-			batch.remainingKeyCount -= keysPerSeek
-			return false
-		})
+	scanner := tablescan.Scanner{
+		Scan: r.base.Store.Scan, EndsBefore: func(key, value []byte) bool { return !batch.tryRead(key, len(value)/bytesPerKey) },
 	}
+	start, end := tablescan.GetRemainingRange(prefix, r.progress.Cursor)
+	skippedEntity, skippedCount := []byte(nil), 0
+	scanner.ScanWithSeeks(start, end, func(key, value []byte) (seekKey []byte) {
+		entity := key[:bytes.IndexByte(key, 0)+1]
+		isBefore, isAfter := bytes.Compare(key[len(entity):], lowerSuffix) < 0, bytes.Compare(key[len(entity):], upperSuffix) >= 0
+		if !isBefore && !isAfter {
+			if entityID := entity[len(declaration.EntityType)+2 : len(entity)-1]; len(value) > 0 && r.job.BelongsTo(r.key.Tenant, entityID, value[1:]) {
+				rowKey := bytes.Clone(key)
+				batch.candidates = append(batch.candidates, candidate{rowKey, rowKey})
+			}
+			return nil
+		}
+		if skippedCount++; !bytes.Equal(entity, skippedEntity) {
+			skippedEntity, skippedCount = append(skippedEntity[:0], entity...), 1
+		}
+		if skippedCount < keysPerSeek {
+			return nil
+		}
+		if skippedCount, batch.remainingKeyCount = 0, batch.remainingKeyCount-keysPerSeek; isAfter {
+			return kv.GetPrefixEnd(entity)
+		}
+		return slices.Concat(entity, lowerSuffix)
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/outbox"
 	"github.com/nivara-health/quorate/internal/core/runner"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/core/tablescan"
 	"github.com/nivara-health/quorate/internal/library/audit"
 )
 
@@ -63,13 +64,8 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 		return page
 	}
 	var intents []*wire.Intent
-	keyCount, byteCount := 0, 0
-	t.store.Scan(start, end, func(key, value []byte) bool {
-		if keyCount == maxMatchingPageKeyCount || byteCount >= maxMatchingPageBytes {
-			page.NextCursor = bytes.Clone(key)
-			return false
-		}
-		keyCount, byteCount = keyCount+1, byteCount+len(value)
+	scanner := t.newPageScanner()
+	scanner.ScanRange(start, end, func(key, value []byte) {
 		switch key[0] {
 		case state.FinishedKeysPrefix:
 			page.FinishedKeys = append(page.FinishedKeys, value[1:]...)
@@ -82,8 +78,10 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 		default:
 			t.store.DecodeRecord(key, value, inplace.ExtendList(&intents))
 		}
-		return true
 	})
+	if scanner.NextKey != nil { // Otherwise the pending intents keep the cursor of the parked ones.
+		page.NextCursor = scanner.NextKey
+	}
 	if scan.Kind == wire.MatchingScanKind_MATCHING_SCAN_KIND_DECLINED_KEYS {
 		// The operator books a settlement that a review has shown, so the lost-payment handler must not.
 		page.Keys = slices.DeleteFunc(page.Keys, func(key string) bool {
@@ -92,6 +90,10 @@ func (t *Table) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.M
 	}
 	t.addScannedIntents(page, intents)
 	return page
+}
+
+func (t *Table) newPageScanner() tablescan.Scanner {
+	return tablescan.Scanner{Scan: t.store.Scan, MaxVisitCount: maxMatchingPageKeyCount, MaxVisitBytes: maxMatchingPageBytes}
 }
 
 // scanEffectKeys returns a page of MATCHING_SCAN_KIND_KEYS. The keys are the first rows of their entity, so it skips the others.
@@ -104,14 +106,9 @@ func (t *Table) scanEffectKeys(cursor []byte) *wire.MatchingPage {
 	if bytes.HasPrefix(cursor, start) {
 		start = cursor
 	}
-	var entityPrefix, nextStart []byte
-	keyCount, byteCount, otherRowCount := 0, 0, 0
-	visitRow := func(key, value []byte) bool {
-		if keyCount == maxMatchingPageKeyCount || byteCount >= maxMatchingPageBytes {
-			page.NextCursor = bytes.Clone(key)
-			return false
-		}
-		keyCount, byteCount = keyCount+1, byteCount+len(value)
+	var entityPrefix []byte
+	scanner, otherRowCount := t.newPageScanner(), 0
+	scanner.ScanWithSeeks(start, end, func(key, _ []byte) (seekKey []byte) {
 		prefixLength := bytes.IndexByte(key, 0) + 1
 		if !bytes.Equal(key[:prefixLength], entityPrefix) {
 			entityPrefix, otherRowCount = append(entityPrefix[:0], key[:prefixLength]...), 0
@@ -121,16 +118,14 @@ func (t *Table) scanEffectKeys(cursor []byte) *wire.MatchingPage {
 		case prefixLength == 0 || len(rest) == 0:
 		case rest[0] != 0:
 			if otherRowCount++; otherRowCount == maxUnskippedRowCount {
-				nextStart = kv.GetPrefixEnd(entityPrefix)
+				seekKey = kv.GetPrefixEnd(entityPrefix)
 			}
 		case len(rest) == 1+runner.EffectKeyHashBytes:
 			page.Keys = append(page.Keys, audit.EffectKeyEncoding.EncodeToString(rest[1:]))
 		}
-		return nextStart == nil
-	}
-	for ; start != nil; start, nextStart = nextStart, nil {
-		t.store.Scan(start, end, visitRow)
-	}
+		return seekKey
+	})
+	page.NextCursor = scanner.NextKey
 	return page
 }
 

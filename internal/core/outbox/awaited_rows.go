@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/core/tablescan"
 )
 
 const (
@@ -109,30 +110,23 @@ func (o *Table) CountEarlierIntents() bool {
 		return true
 	}
 	var intents []*wire.Intent
-	nextKey, byteCount := []byte(finishedAwaitedCursor), 0
+	scanner := tablescan.Scanner{Scan: o.Store.Scan, MaxVisitCount: maxCountedRecordCount, MaxVisitBytes: maxCountedBytes}
 	for _, prefix := range slices.Sorted(slices.Values([]byte{state.PaymentPrefix, state.PendingPrefix, state.ParkedPrefix})) {
-		start, end := slices.MaxFunc([][]byte{{prefix}, o.metadata.AwaitedCursor}, bytes.Compare), []byte{prefix + 1}
-		if string(nextKey) != finishedAwaitedCursor || bytes.Compare(start, end) >= 0 {
-			continue
-		}
-		o.Store.Scan(start, end, func(key, value []byte) bool {
-			if len(intents) == maxCountedRecordCount || byteCount >= maxCountedBytes {
-				nextKey = bytes.Clone(key)
-				return false
-			}
+		scanner.ScanPrefix([]byte{prefix}, o.metadata.AwaitedCursor, func(key, value []byte) {
 			payment := &wire.TrackedPayment{Intent: &wire.Intent{}}
 			if prefix == state.PaymentPrefix {
 				o.Store.DecodeRecord(key, value, payment)
 			} else {
 				o.Store.DecodeRecord(key, value, payment.Intent)
 			}
-			intents, byteCount = append(intents, payment.Intent), byteCount+len(value)
-			return true
+			intents = append(intents, payment.Intent)
 		})
 	}
-	o.metadata.AwaitedCursor = nextKey
+	if o.metadata.AwaitedCursor = scanner.NextKey; scanner.NextKey == nil {
+		o.metadata.AwaitedCursor = []byte(finishedAwaitedCursor)
+	}
 	for _, intent := range intents {
 		o.countAwaitedRows(nil, intent, addAwaitedTime)
 	}
-	return string(nextKey) == finishedAwaitedCursor
+	return scanner.NextKey == nil
 }

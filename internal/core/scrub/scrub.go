@@ -2,7 +2,6 @@
 package scrub
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -10,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/kv"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/state"
+	"github.com/nivara-health/quorate/internal/core/tablescan"
 	"github.com/nivara-health/quorate/internal/library/probe"
 	"github.com/nivara-health/quorate/internal/library/version"
 )
@@ -85,21 +85,15 @@ func (s *Scrubber) hashNextKeys(maxKeys int) {
 	s.store.WriteRecord(key, progress)
 }
 
-// hashRange returns the first key that it has not hashed, or nil at end.
+// hashRange returns the first key that it has not hashed, or nil at end. It ends once it has exceeded maxBytes.
 func (s *Scrubber) hashRange(digest *xxhash.Digest, start, end []byte, maxKeys, maxBytes int) (nextKey []byte) {
-	keyCount, byteCount := 0, 0
-	s.store.Scan(start, end, func(key, value []byte) bool {
-		if keyCount++; keyCount > maxKeys || byteCount > maxBytes {
-			nextKey = bytes.Clone(key)
-			return false
-		}
-		byteCount += len(key) + len(value)
+	scanner := tablescan.Scanner{Scan: s.store.Scan, MaxVisitCount: maxKeys, MaxVisitBytes: maxBytes + 1, CountsKeyBytes: true}
+	scanner.ScanRange(start, end, func(key, value []byte) {
 		s.buffers.KeyBuffer = append(s.buffers.KeyBuffer[:0], key...)
 		s.buffers.KeyBuffer = binary.BigEndian.AppendUint64(s.buffers.KeyBuffer, xxhash.Sum64(value))
 		_, _ = digest.Write(s.buffers.KeyBuffer) // Never fails.
-		return true
 	})
-	return nextKey
+	return scanner.NextKey
 }
 
 // AddChecksumsAfter gives a checksum to each value of protocol 1 that read reads. The values

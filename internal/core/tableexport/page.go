@@ -59,19 +59,20 @@ func (p *Page) LimitJSONBytes(fields modules.RowFields) {
 func ReadPage(snapshot RowScanner, tables []*wire.ExportedTable, startKey []byte, maxBytes int) (page Page, err error) {
 	var checksums state.ChecksumStore
 	scanner := tablescan.Scanner{
-		MaxVisitCount: maxExportVisitCount, MaxVisitBytes: maxExportVisitBytes, IsFull: func() bool { return len(page.Rows) >= maxBytes },
+		MaxVisitCount: maxExportVisitCount, MaxVisitBytes: maxExportVisitBytes, CountsKeyBytes: true,
+		EndsBefore: func(_, _ []byte) bool { return len(page.Rows) >= maxBytes },
 		Scan: func(start, end []byte, visit func(key, value []byte) bool) {
 			if err == nil {
 				err = snapshot.Scan(start, end, visit)
 			}
 		},
 	}
-	for len(tables) > 0 && page.NextKey == nil && err == nil {
+	for len(tables) > 0 && err == nil {
 		entityType, names := tables[0].EntityType, []string{}
 		for ; len(tables) > 0 && tables[0].EntityType == entityType; tables = tables[1:] {
 			names = append(names, tables[0].Name)
 		}
-		page.NextKey = scanner.ScanTables(entityType, names, startKey, func(key, stored []byte) {
+		scanner.ScanTables(entityType, names, startKey, func(key, stored []byte) {
 			page.Rows = feed.AppendRow(page.Rows, key[1:], checksums.VerifyValue(key, stored)[1:])
 		})
 	}
@@ -81,5 +82,6 @@ func ReadPage(snapshot RowScanner, tables []*wire.ExportedTable, startKey []byte
 	if err != nil {
 		return Page{}, err
 	}
+	page.NextKey = scanner.NextKey
 	return page, nil
 }
