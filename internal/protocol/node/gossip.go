@@ -101,7 +101,7 @@ func (n *Node) createGossiper(storedFrontier []byte) {
 	}
 	n.reporter = &report.Reporter{
 		NodeID: n.config.ID, Loop: gossipLoop, Network: n.config.Network, Directory: n.directory, Catalogs: n.catalogs,
-		ReadCPUUsage: n.config.ReadCPUUsage, ReadDiskUsage: n.readDiskUsage,
+		ReadCPUUsage: n.config.ReadCPUUsage, ReadDiskUsage: n.config.ReadDiskUsage,
 		Signer: n.config.Signer, Ticker: n.ticker, ObserveLoad: n.gossiper.ObserveLoad,
 		RoundTrips: n.roundTrips, GetTopology: n.topology.Load, GetProtocolVersion: n.GetProtocolVersion,
 	}

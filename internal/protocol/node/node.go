@@ -173,6 +173,9 @@ func New(configuration Config) (*Node, error) {
 	if configuration.GetUptime == nil {
 		configuration.GetUptime = configuration.Runtime.GetElapsed
 	}
+	if configuration.ReadDiskUsage == nil {
+		configuration.ReadDiskUsage = func() (dataBytes, freeBytes uint64) { return 0, 0 }
+	}
 	cachedCatalog, err := configuration.Store.GetNodeValue(catalogValueName)
 	if err != nil {
 		return nil, fmt.Errorf("read the cached catalog: %w", err)

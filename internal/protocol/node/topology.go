@@ -60,14 +60,6 @@ func (n *Node) getVoteRules(entry *directory.Entry) membership.VoteRules {
 	}
 }
 
-// readDiskUsage implements report.Reporter.ReadDiskUsage.
-func (n *Node) readDiskUsage() (dataBytes, freeBytes uint64) {
-	if n.config.ReadDiskUsage == nil {
-		return 0, 0
-	}
-	return n.config.ReadDiskUsage()
-}
-
 // startGroup starts a replica, unless there is one. It runs until the
 // process ends: a replica that the group does not need is retired and idle.
 func (n *Node) startGroup(entry *directory.Entry, isFounder bool) {

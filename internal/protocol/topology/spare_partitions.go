@@ -25,22 +25,25 @@ func AddFoundingPartition(t *wire.Topology, target []uint32) {
 }
 
 // PlaceSpares returns the targets of count further partitions, on active nodes that isAvailable accepts. It does not change t.
+// It refuses to give a zone more replicas than it would get if all active nodes were available, as during the outage of another zone.
 func PlaceSpares(t *wire.Topology, count int, isAvailable func(id uint32) bool) (targets [][]uint32, _ error) {
+	if count <= 0 {
+		return nil, nil
+	}
 	t = t.CloneVT()
 	p, replicaCount := newPlacer(t, isAvailable), len(t.Groups[0].Target)
-	if count > 0 && len(p.candidates) < replicaCount {
+	if len(p.candidates) < replicaCount {
 		return nil, fmt.Errorf("%d active nodes are running, expected at least the replica count %d", len(p.candidates), replicaCount)
 	}
+	_, leastExcess := newPlacer(t, acceptAnyNode).chooseTarget(replicaCount)
 	leaderCounts := map[uint32]int{}
 	for _, node := range p.candidates {
 		leaderCounts[node.Id] = CountLeaders(t, node.Id)
 	}
 	for range count {
-		var target []uint32
-		for range replicaCount {
-			node, _ := p.chooseNode(target, replicaCount, acceptAnyDestination)
-			target = append(target, node.Id)
-			p.replicaCounts[node.Id]++
+		target, excess := p.chooseTarget(replicaCount)
+		if excess > leastExcess {
+			return nil, fmt.Errorf("too few zones have running nodes for %d replicas; start the other nodes, or remove them", replicaCount)
 		}
 		slices.SortStableFunc(target, func(a, b uint32) int { return leaderCounts[a] - leaderCounts[b] })
 		leaderCounts[target[0]]++
@@ -48,4 +51,14 @@ func PlaceSpares(t *wire.Topology, count int, isAvailable func(id uint32) bool) 
 		targets = append(targets, target)
 	}
 	return targets, nil
+}
+
+// chooseTarget returns the nodes of a new group, and the greatest number of replicas by which a zone exceeds its limit.
+func (p *placer) chooseTarget(replicaCount int) (target []uint32, maxExcess int) {
+	for range replicaCount {
+		node, excess := p.chooseNode(target, replicaCount, acceptAnyDestination)
+		target, maxExcess = append(target, node.Id), max(maxExcess, excess)
+		p.replicaCounts[node.Id]++
+	}
+	return target, maxExcess
 }

@@ -23,6 +23,8 @@ func TestSparesFillNewNodesAcrossZonesAndHaveNoVotes(t *testing.T) {
 	current.Nodes = allNodes
 	votes := CountVotes(current)
 
+	_, err := PlaceSpares(current, 1, func(id uint32) bool { return FindNode(current, id).Zone != "c" })
+	require.ErrorContains(t, err, "too few zones")
 	targets, err := PlaceSpares(current, 16, func(id uint32) bool { return id != 9 })
 	require.NoError(t, err)
 	require.Equal(t, 8, CountPartitions(current))

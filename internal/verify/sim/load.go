@@ -30,9 +30,11 @@ const (
 func (m *machine) readCPUUsage() topology.CPUUsage {
 	usage := topology.CPUUsage{Cores: simulatedCores, AvailableCores: simulatedCores}
 	for _, report := range m.node.ListReplicas() {
-		if report.Status.Leading {
+		switch {
+		case m.simulation.isAddedPartition(report.Group): // A spare is idle.
+		case report.Status.Leading:
 			usage.ProcessShare += leaderBusyShare
-		} else {
+		default:
 			usage.ProcessShare += followerBusyShare
 		}
 	}

@@ -177,5 +177,9 @@ func (v *verifier) requireSameEpochs(action func()) {
 	before := getEpochs()
 	action()
 	after := getEpochs()
+	// A spare that is being founded has its first epoch at any time.
+	isUnfounded := func(id group.ID, _ uint64) bool { return v.isAddedPartition(id) && before[id] == 0 }
+	maps.DeleteFunc(after, isUnfounded)
+	maps.DeleteFunc(before, isUnfounded)
 	v.require(maps.Equal(before, after), "a restart within one boot changed the epochs from %v to %v", before, after)
 }

@@ -50,7 +50,8 @@ func GetMode(seed uint64) Mode {
 	if seed >= firstRestoreSeed && seed%restoreSeedInterval == 0 && !isSpareSeed(seed) {
 		return ModeRestore
 	}
-	if isRegionSeed(seed) {
+	// An uneven rollback can leave a spare without any replica, for which only a restore helps.
+	if isRegionSeed(seed) || isSpareSeed(seed) {
 		return [...]Mode{ModeMinority, ModeMinority, ModeRollback}[seed%3]
 	}
 	return [...]Mode{ModeMinority, ModeMinority, ModeMinority, ModeRollback, ModeUnevenRollback}[seed%5]

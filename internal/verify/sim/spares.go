@@ -40,6 +40,10 @@ func (s *simulation) getPartitionLimit() group.ID {
 	return group.ID(s.cluster.GetTotalPartitionCount())
 }
 
+func (s *simulation) isAddedPartition(id group.ID) bool {
+	return id != group.ControlID && int(id) >= s.cluster.Placement.RootPartitionCount
+}
+
 // spareWorkload adds spares, and checks that each is founded once and keeps its history.
 type spareWorkload struct {
 	*simulation

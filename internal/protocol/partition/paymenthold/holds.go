@@ -39,9 +39,6 @@ func (h *Holds) IsHoldingPayments() bool { return h.isHolding.Load() }
 // cold start cannot tell an old disk from a current one, and the archive may lack the same entries, so each is matched.
 func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
 	machine, cluster := h.GetMachine(), h.Cluster
-	if machine.GetChannels().IsSpare() { // It has never paid, and no pass of matching visits it.
-		return nil
-	}
 	gateways := h.listHoldableGateways()
 	for index := range gateways {
 		gateway := &gateways[index]
@@ -69,6 +66,9 @@ func (h *Holds) ListPaymentHolds() (holds []*wire.PaymentHold) {
 // listHoldableGateways adds to the configured gateways each other one that has a logged manual hold,
 // with only its name. Another node's config has it, and its lost payments may still be unknown.
 func (h *Holds) listHoldableGateways() []config.Gateway {
+	if h.GetMachine().GetChannels().IsSpare() { // It has never paid, and no pass of matching visits it.
+		return nil
+	}
 	gateways := h.Cluster.Gateways
 	if h.Cluster.HasPlaceholderGateway() && h.hasPlaceholderCause() {
 		gateways = h.Cluster.ListMatchedGateways()
