@@ -50,10 +50,14 @@ func startNightlyTest(t *testing.T, canList bool) *nightlyTest {
 }
 
 func startNightlyTestWithConfig(t *testing.T, configureNode func(*config.Node)) *nightlyTest {
+	return startNightlyTestWithBinary(t, executable, configureNode)
+}
+
+func startNightlyTestWithBinary(t *testing.T, binaryPath string, configureNode func(*config.Node)) *nightlyTest {
 	t.Parallel()
 	n := &nightlyTest{T: t, old: startLocalCluster(t, localcluster.Options{
 		NodeCount: 3, PartitionCount: 2, Gateway: config.Gateway{RequestTimeout: config.Duration(2 * time.Second)},
-		ConfigureNode: configureNode,
+		ConfigureNode: configureNode, Executable: binaryPath,
 	})}
 	n.directory, n.callLogPath = n.old.Directory, n.old.GetClusterFile().Gateway.CallLog
 	n.clusterFilePath = n.old.GetClusterFilePath()

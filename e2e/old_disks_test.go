@@ -53,22 +53,18 @@ func (n *nightlyTest) waitForStatusText(expected string) {
 
 // Only an earlier release serves, and so can be backed up, before it has compared its disks with the archive.
 func TestRestoreRefusesABackupOfDisksOlderThanTheArchive(t *testing.T) {
-	n := startNightlyTestWithConfig(t, func(node *config.Node) {
+	n := startNightlyTestWithBinary(t, buildRelease(t, fourthRelease), func(node *config.Node) {
 		node.Cluster.ProtocolVersion, node.Cluster.Gateways[0].ListURL = fourthRelease.protocolVersion, ""
 	})
-	released, current := buildRelease(t, fourthRelease), n.old.Nodes[0].Command[0]
 	n.rollsForward = true
 	n.installDisksFromBeforeATransfer()
-	for _, node := range n.old.Nodes {
-		node.Command[0] = released
-	}
 	restoreArchive := hidePath(t, filepath.Join(n.directory, "archive"))
 	require.NoError(t, localcluster.StartNodes(n.old.Nodes...))
 	n.waitUntilServing()
 	n.createBackup()
 	localcluster.KillNodes(n.old.Nodes...)
 	for _, node := range n.old.Nodes {
-		node.Command[0] = current
+		node.Command[0] = executable
 	}
 	require.NoError(t, localcluster.StartNodes(n.old.Nodes...))
 	restoreArchive()
