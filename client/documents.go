@@ -225,6 +225,8 @@ type PartitionStatus struct {
 	OverdueVisitCount uint64 `json:"overdue_visit_count,omitempty"`
 	// PausedJobCount is set only on the partition that stores the jobs.
 	PausedJobCount uint64 `json:"paused_job_count,omitempty"`
+	// Hot is set while the partition is near its limit.
+	Hot *HotPartition `json:"hot,omitempty"`
 	// FrontierLagSeconds is how long the leader's oldest entry that a restore could lose has been committed.
 	FrontierLagSeconds float64 `json:"frontier_lag_seconds,omitempty"`
 }

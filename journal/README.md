@@ -135,6 +135,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [placement](placement.md): Moving replicas, and gossip at 300 nodes
 - [zone-healing](zone-healing.md): Healing a lost zone
 - [load-placement](load-placement.md): The first placement by load
+- [partition-load](partition-load.md): Measuring a partition's load and busiest entities
 - [leader-placement](leader-placement.md): Placing leaders by their work
 - [hot-leader](hot-leader.md): Taking work off a hot leader (partly reverted)
 - [removed-optimizations](removed-optimizations.md): Two optimizations that went, and two that stayed

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -147,17 +148,19 @@ func (c *benchCommand) printMergedTimeline() error {
 }
 
 type workloadFlags struct {
-	Providers      int     `default:"${providers}" help:"Number of providers."`
-	ProviderSkew   float64 `default:"${provider_skew}" help:"Zipf exponent of the providers; 0 is uniform."`
-	Members        *int    `placeholder:"${members}" help:"Number of members; 5000000 with --scenario steady."`
-	MemberSkew     float64 `default:"${member_skew}" help:"Zipf exponent of the members of a partition."`
-	MinLines       int     `default:"${min_lines}" help:"Fewest lines in a claim."`
-	MaxLines       int     `default:"${max_lines}" help:"Most lines in a claim."`
-	CrossPartition float64 `default:"${cross_partition}" help:"Share of claims whose member and provider are on different partitions."`
-	HotProvider    float64 `default:"0" help:"Share of claims that go to one provider from other partitions."`
-	Retries        float64 `default:"${retries}" help:"Share of operations that repeat an earlier claim under its ID."`
-	Reversals      float64 `default:"${reversals}" help:"Share of operations that reverse an earlier claim."`
-	Reads          float64 `default:"0" help:"Share of operations that are strong reads."`
+	Providers           int           `default:"${providers}" help:"Number of providers."`
+	ProviderSkew        float64       `default:"${provider_skew}" help:"Zipf exponent of the providers; 0 is uniform."`
+	Members             *int          `placeholder:"${members}" help:"Number of members; 5000000 with --scenario steady."`
+	MemberSkew          float64       `default:"${member_skew}" help:"Zipf exponent of the members of a partition."`
+	MinLines            int           `default:"${min_lines}" help:"Fewest lines in a claim."`
+	MaxLines            int           `default:"${max_lines}" help:"Most lines in a claim."`
+	CrossPartition      float64       `default:"${cross_partition}" help:"Share of claims whose member and provider are on different partitions."`
+	HotProvider         float64       `default:"0" help:"Share of claims that go to one provider from other partitions."`
+	HotProviderInterval time.Duration `placeholder:"DURATION" help:"With --hot-provider and --rate: the time after which a provider on the next partition is the hot one."`
+	SharedProvider      string        `placeholder:"NAME" help:"Share the hottest provider, or the hot ones, with all generators that give this name."`
+	Retries             float64       `default:"${retries}" help:"Share of operations that repeat an earlier claim under its ID."`
+	Reversals           float64       `default:"${reversals}" help:"Share of operations that reverse an earlier claim."`
+	Reads               float64       `default:"0" help:"Share of operations that are strong reads."`
 	seedFlag
 }
 
@@ -174,6 +177,7 @@ func (c *benchCommand) getWorkload() workload.Parameters {
 		MemberCount: memberCount, MemberSkew: f.MemberSkew,
 		MinLineCount: f.MinLines, MaxLineCount: f.MaxLines,
 		CrossPartitionShare: f.CrossPartition, HotProviderShare: f.HotProvider,
+		HotProviderPeriod: int(math.Ceil(f.HotProviderInterval.Seconds() * float64(c.Rate))), SharedProviderName: f.SharedProvider,
 		RetryShare: f.Retries, ReversalShare: f.Reversals, ReadShare: f.Reads,
 	}
 }
@@ -198,6 +202,9 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	if rate := cmp.Or(c.Rate, c.StartRate); rate < 1 || rate > bench.MaxRate {
 		return newUsageError("the rate is %d, expected 1 to %d", rate, bench.MaxRate)
+	}
+	if f := &c.Workload; f.HotProviderInterval != 0 && (f.HotProviderInterval < 0 || f.HotProvider == 0 || c.Rate == 0) {
+		return newUsageError("--hot-provider-interval is %s, expected a positive duration, with --hot-provider and --rate", f.HotProviderInterval)
 	}
 	if err := options.Workload.Validate(); err != nil {
 		return newUsageError("%w", err)

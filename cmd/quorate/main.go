@@ -34,6 +34,7 @@ type commandLine struct {
 	Compiler    compilerCommand    `cmd:"" hidden:""`
 	Cluster     clusterCommand     `cmd:"" help:"Create or recover a cluster."`
 	Status      statusCommand      `cmd:"" help:"Show each partition's leader, replicas and backlog."`
+	Partition   partitionCommand   `cmd:"" help:"Inspect the partitions."`
 	Submit      submitCommand      `cmd:"" help:"Submit one command, or a JSON Lines file of them."`
 	Query       queryCommand       `cmd:"" help:"Run one query, or a JSON Lines file of them."`
 	Module      moduleCommand      `cmd:"" help:"Build, deploy and list modules."`

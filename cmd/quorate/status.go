@@ -73,6 +73,11 @@ func printStatus(status *client.Status, isLocal bool) error {
 			formatCount(pendingCount), describePartitionState(partition))
 	}
 	err := partitions.Flush()
+	for _, partition := range status.Partitions {
+		if partition.Hot != nil {
+			fmt.Println(describeHotPartition(partition))
+		}
+	}
 	printExpirySummary(status.Partitions)
 	printJobWarnings(status.Partitions)
 	for _, line := range describeIndexes(status.Partitions) {

@@ -43,6 +43,7 @@ func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafI
 	for _, write := range outcome.GetWrites() {
 		c.store.ApplyWrite(write)
 	}
+	c.entry.Applied.Load.RecordWrites(outcome.GetWrites())
 	c.store.History.RecordDecision(outcome)
 	for _, intent := range outcome.GetIntents() {
 		if len(intent.CodeHash) == 0 { // Only the intent of a callee names its version.

@@ -122,7 +122,7 @@ func (m *Machine) Apply(entry group.Entry) (applied *state.Applied, err error) {
 	clear(applied.Completions)
 	*applied = state.Applied{
 		Results: applied.Results[:0], Completions: applied.Completions[:0], ChangedChannels: applied.ChangedChannels[:0],
-		ObservedLeaves: applied.ObservedLeaves[:0],
+		ObservedLeaves: applied.ObservedLeaves[:0], Load: state.EntryLoad{WrittenEntities: applied.Load.WrittenEntities[:0]},
 	}
 	if entry.Epoch == nil && len(entry.Data) == 0 {
 		return applied, nil

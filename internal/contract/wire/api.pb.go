@@ -911,6 +911,7 @@ type PartitionStatusRequest struct {
 	ConfirmLeadership bool `protobuf:"varint,3,opt,name=confirm_leadership,json=confirmLeadership,proto3" json:"confirm_leadership,omitempty"`
 	// True adds a Response.session_token that covers the committed entries. Older releases ignore it.
 	IncludeSessionToken bool `protobuf:"varint,20,opt,name=include_session_token,json=includeSessionToken,proto3" json:"include_session_token,omitempty"`
+	IncludeStoredBytes  bool `protobuf:"varint,30,opt,name=include_stored_bytes,json=includeStoredBytes,proto3" json:"include_stored_bytes,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -969,6 +970,13 @@ func (x *PartitionStatusRequest) GetConfirmLeadership() bool {
 func (x *PartitionStatusRequest) GetIncludeSessionToken() bool {
 	if x != nil {
 		return x.IncludeSessionToken
+	}
+	return false
+}
+
+func (x *PartitionStatusRequest) GetIncludeStoredBytes() bool {
+	if x != nil {
+		return x.IncludeStoredBytes
 	}
 	return false
 }
@@ -2106,8 +2114,12 @@ type PartitionStatus struct {
 	// From protocol 6, on the owner of the jobs: JobOwnerState.paused_job_count.
 	PausedJobCount uint64         `protobuf:"varint,243,opt,name=paused_job_count,json=pausedJobCount,proto3" json:"paused_job_count,omitempty"`
 	Indexes        []*IndexStatus `protobuf:"bytes,240,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unset by the fifth release.
+	Load *PartitionLoad `protobuf:"bytes,260,opt,name=load,proto3" json:"load,omitempty"`
+	// An estimate of the replica's size on disk. Set only for include_stored_bytes.
+	StoredBytes   uint64 `protobuf:"varint,261,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -2376,6 +2388,20 @@ func (x *PartitionStatus) GetIndexes() []*IndexStatus {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *PartitionStatus) GetLoad() *PartitionLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *PartitionStatus) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
 }
 
 // SendQueueState is the replicated summary of a partition's send queue.
@@ -3252,12 +3278,13 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12,\n" +
 	"\x12decider_leaf_index\x18\x03 \x01(\x04R\x10deciderLeafIndex\"*\n" +
 	"\vRootRequest\x12\x1b\n" +
-	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\"\xbc\x01\n" +
+	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\"\xee\x01\n" +
 	"\x16PartitionStatusRequest\x12\x14\n" +
 	"\x05local\x18\x01 \x01(\bR\x05local\x12)\n" +
 	"\x10include_activity\x18\x02 \x01(\bR\x0fincludeActivity\x12-\n" +
 	"\x12confirm_leadership\x18\x03 \x01(\bR\x11confirmLeadership\x122\n" +
-	"\x15include_session_token\x18\x14 \x01(\bR\x13includeSessionToken\"\x86\x01\n" +
+	"\x15include_session_token\x18\x14 \x01(\bR\x13includeSessionToken\x120\n" +
+	"\x14include_stored_bytes\x18\x1e \x01(\bR\x12includeStoredBytes\"\x86\x01\n" +
 	"\vStageModule\x12/\n" +
 	"\x13compressed_artifact\x18\x01 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
 	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12)\n" +
@@ -3353,7 +3380,7 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xf5\f\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xc9\r\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -3392,7 +3419,9 @@ const file_internal_contract_wire_api_proto_rawDesc = "" +
 	"\x15blocked_job_run_count\x18\xf1\x01 \x01(\rR\x12blockedJobRunCount\x12/\n" +
 	"\x13overdue_visit_count\x18\xf2\x01 \x01(\x04R\x11overdueVisitCount\x12)\n" +
 	"\x10paused_job_count\x18\xf3\x01 \x01(\x04R\x0epausedJobCount\x122\n" +
-	"\aindexes\x18\xf0\x01 \x03(\v2\x17.quorate.v1.IndexStatusR\aindexes\x1aC\n" +
+	"\aindexes\x18\xf0\x01 \x03(\v2\x17.quorate.v1.IndexStatusR\aindexes\x12.\n" +
+	"\x04load\x18\x84\x02 \x01(\v2\x19.quorate.v1.PartitionLoadR\x04load\x12\"\n" +
+	"\fstored_bytes\x18\x85\x02 \x01(\x04R\vstoredBytes\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd9\x03\n" +
@@ -3561,9 +3590,10 @@ var file_internal_contract_wire_api_proto_goTypes = []any{
 	(*PartitionActivity)(nil),      // 55: quorate.v1.PartitionActivity
 	(*ExpiryStatus)(nil),           // 56: quorate.v1.ExpiryStatus
 	(*IndexStatus)(nil),            // 57: quorate.v1.IndexStatus
-	(*Subqueue)(nil),               // 58: quorate.v1.Subqueue
-	(*ModuleThrottle)(nil),         // 59: quorate.v1.ModuleThrottle
-	(*Catalog)(nil),                // 60: quorate.v1.Catalog
+	(*PartitionLoad)(nil),          // 58: quorate.v1.PartitionLoad
+	(*Subqueue)(nil),               // 59: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 60: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 61: quorate.v1.Catalog
 }
 var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	32, // 0: quorate.v1.Request.trace:type_name -> quorate.v1.TraceContext
@@ -3615,27 +3645,28 @@ var file_internal_contract_wire_api_proto_depIdxs = []int32{
 	25, // 46: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
 	56, // 47: quorate.v1.PartitionStatus.expiries:type_name -> quorate.v1.ExpiryStatus
 	57, // 48: quorate.v1.PartitionStatus.indexes:type_name -> quorate.v1.IndexStatus
-	58, // 49: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
-	59, // 50: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
-	1,  // 51: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 52: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	22, // 53: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	60, // 54: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	31, // 55: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	28, // 56: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	29, // 57: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	29, // 58: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	29, // 59: quorate.v1.ClusterDescription.spares:type_name -> quorate.v1.GroupDescription
-	27, // 60: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
-	23, // 61: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	20, // 62: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	24, // 63: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	21, // 64: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	63, // [63:65] is the sub-list for method output_type
-	61, // [61:63] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	58, // 49: quorate.v1.PartitionStatus.load:type_name -> quorate.v1.PartitionLoad
+	59, // 50: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	60, // 51: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 52: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 53: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	22, // 54: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	61, // 55: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	31, // 56: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	28, // 57: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	29, // 58: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	29, // 59: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	29, // 60: quorate.v1.ClusterDescription.spares:type_name -> quorate.v1.GroupDescription
+	27, // 61: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
+	23, // 62: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	20, // 63: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	24, // 64: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	21, // 65: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	64, // [64:66] is the sub-list for method output_type
+	62, // [62:64] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_api_proto_init() }

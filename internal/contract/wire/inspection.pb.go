@@ -102,6 +102,145 @@ func (x *PartitionActivity) GetLockHolderCount() uint64 {
 	return 0
 }
 
+// PartitionLoad has the fields of client.PartitionLoad.
+type PartitionLoad struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	DecidedRate      float64                `protobuf:"fixed64,1,opt,name=decided_rate,json=decidedRate,proto3" json:"decided_rate,omitempty"`
+	ParticipatedRate float64                `protobuf:"fixed64,2,opt,name=participated_rate,json=participatedRate,proto3" json:"participated_rate,omitempty"`
+	EffectResultRate float64                `protobuf:"fixed64,3,opt,name=effect_result_rate,json=effectResultRate,proto3" json:"effect_result_rate,omitempty"`
+	QueryRate        float64                `protobuf:"fixed64,4,opt,name=query_rate,json=queryRate,proto3" json:"query_rate,omitempty"`
+	BusyShare        float64                `protobuf:"fixed64,5,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
+	// The busiest first.
+	BusiestEntities []*EntityLoad `protobuf:"bytes,6,rep,name=busiest_entities,json=busiestEntities,proto3" json:"busiest_entities,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PartitionLoad) Reset() {
+	*x = PartitionLoad{}
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionLoad) ProtoMessage() {}
+
+func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionLoad.ProtoReflect.Descriptor instead.
+func (*PartitionLoad) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PartitionLoad) GetDecidedRate() float64 {
+	if x != nil {
+		return x.DecidedRate
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetParticipatedRate() float64 {
+	if x != nil {
+		return x.ParticipatedRate
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetEffectResultRate() float64 {
+	if x != nil {
+		return x.EffectResultRate
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetQueryRate() float64 {
+	if x != nil {
+		return x.QueryRate
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetBusyShare() float64 {
+	if x != nil {
+		return x.BusyShare
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetBusiestEntities() []*EntityLoad {
+	if x != nil {
+		return x.BusiestEntities
+	}
+	return nil
+}
+
+type EntityLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its type and ID, which is patient data.
+	Entity        string  `protobuf:"bytes,1,opt,name=entity,proto3" json:"entity,omitempty"`
+	CommandRate   float64 `protobuf:"fixed64,2,opt,name=command_rate,json=commandRate,proto3" json:"command_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntityLoad) Reset() {
+	*x = EntityLoad{}
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntityLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntityLoad) ProtoMessage() {}
+
+func (x *EntityLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntityLoad.ProtoReflect.Descriptor instead.
+func (*EntityLoad) Descriptor() ([]byte, []int) {
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EntityLoad) GetEntity() string {
+	if x != nil {
+		return x.Entity
+	}
+	return ""
+}
+
+func (x *EntityLoad) GetCommandRate() float64 {
+	if x != nil {
+		return x.CommandRate
+	}
+	return 0
+}
+
 // LockHolder is an undecided transaction. It names no entity ID.
 type LockHolder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -120,7 +259,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[1]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -132,7 +271,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[1]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -145,7 +284,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{1}
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LockHolder) GetCommandId() []byte {
@@ -202,7 +341,7 @@ type TraceEffectsRequest struct {
 
 func (x *TraceEffectsRequest) Reset() {
 	*x = TraceEffectsRequest{}
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[2]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +353,7 @@ func (x *TraceEffectsRequest) String() string {
 func (*TraceEffectsRequest) ProtoMessage() {}
 
 func (x *TraceEffectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[2]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +366,7 @@ func (x *TraceEffectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceEffectsRequest.ProtoReflect.Descriptor instead.
 func (*TraceEffectsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{2}
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TraceEffectsRequest) GetLeafIndex() uint64 {
@@ -259,7 +398,7 @@ type EffectTrace struct {
 
 func (x *EffectTrace) Reset() {
 	*x = EffectTrace{}
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[3]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +410,7 @@ func (x *EffectTrace) String() string {
 func (*EffectTrace) ProtoMessage() {}
 
 func (x *EffectTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[3]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +423,7 @@ func (x *EffectTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectTrace.ProtoReflect.Descriptor instead.
 func (*EffectTrace) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{3}
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EffectTrace) GetIntents() []*Intent {
@@ -329,7 +468,7 @@ type RecordedEffectResult struct {
 
 func (x *RecordedEffectResult) Reset() {
 	*x = RecordedEffectResult{}
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[4]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +480,7 @@ func (x *RecordedEffectResult) String() string {
 func (*RecordedEffectResult) ProtoMessage() {}
 
 func (x *RecordedEffectResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[4]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +493,7 @@ func (x *RecordedEffectResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedEffectResult.ProtoReflect.Descriptor instead.
 func (*RecordedEffectResult) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{4}
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordedEffectResult) GetLeafIndex() uint64 {
@@ -399,7 +538,7 @@ type DecidedLeafRequest struct {
 
 func (x *DecidedLeafRequest) Reset() {
 	*x = DecidedLeafRequest{}
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[5]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +550,7 @@ func (x *DecidedLeafRequest) String() string {
 func (*DecidedLeafRequest) ProtoMessage() {}
 
 func (x *DecidedLeafRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[5]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +563,7 @@ func (x *DecidedLeafRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedLeafRequest.ProtoReflect.Descriptor instead.
 func (*DecidedLeafRequest) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{5}
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DecidedLeafRequest) GetCommandId() []byte {
@@ -469,7 +608,7 @@ type DecidedLeaf struct {
 
 func (x *DecidedLeaf) Reset() {
 	*x = DecidedLeaf{}
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[6]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +620,7 @@ func (x *DecidedLeaf) String() string {
 func (*DecidedLeaf) ProtoMessage() {}
 
 func (x *DecidedLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[6]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +633,7 @@ func (x *DecidedLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedLeaf.ProtoReflect.Descriptor instead.
 func (*DecidedLeaf) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{6}
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DecidedLeaf) GetLeafIndex() uint64 {
@@ -537,7 +676,7 @@ type EffectKeyRequest struct {
 
 func (x *EffectKeyRequest) Reset() {
 	*x = EffectKeyRequest{}
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[7]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +688,7 @@ func (x *EffectKeyRequest) String() string {
 func (*EffectKeyRequest) ProtoMessage() {}
 
 func (x *EffectKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_contract_wire_inspection_proto_msgTypes[7]
+	mi := &file_internal_contract_wire_inspection_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +701,7 @@ func (x *EffectKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectKeyRequest.ProtoReflect.Descriptor instead.
 func (*EffectKeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{7}
+	return file_internal_contract_wire_inspection_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EffectKeyRequest) GetLeafIndex() uint64 {
@@ -591,7 +730,20 @@ const file_internal_contract_wire_inspection_proto_rawDesc = "" +
 	"\verror_count\x18\x03 \x01(\x04R\n" +
 	"errorCount\x129\n" +
 	"\flock_holders\x18\x04 \x03(\v2\x16.quorate.v1.LockHolderR\vlockHolders\x12*\n" +
-	"\x11lock_holder_count\x18\x05 \x01(\x04R\x0flockHolderCount\"\xb5\x01\n" +
+	"\x11lock_holder_count\x18\x05 \x01(\x04R\x0flockHolderCount\"\x8e\x02\n" +
+	"\rPartitionLoad\x12!\n" +
+	"\fdecided_rate\x18\x01 \x01(\x01R\vdecidedRate\x12+\n" +
+	"\x11participated_rate\x18\x02 \x01(\x01R\x10participatedRate\x12,\n" +
+	"\x12effect_result_rate\x18\x03 \x01(\x01R\x10effectResultRate\x12\x1d\n" +
+	"\n" +
+	"query_rate\x18\x04 \x01(\x01R\tqueryRate\x12\x1d\n" +
+	"\n" +
+	"busy_share\x18\x05 \x01(\x01R\tbusyShare\x12A\n" +
+	"\x10busiest_entities\x18\x06 \x03(\v2\x16.quorate.v1.EntityLoadR\x0fbusiestEntities\"G\n" +
+	"\n" +
+	"EntityLoad\x12\x16\n" +
+	"\x06entity\x18\x01 \x01(\tR\x06entity\x12!\n" +
+	"\fcommand_rate\x18\x02 \x01(\x01R\vcommandRate\"\xb5\x01\n" +
 	"\n" +
 	"LockHolder\x12\x1d\n" +
 	"\n" +
@@ -651,29 +803,32 @@ func file_internal_contract_wire_inspection_proto_rawDescGZIP() []byte {
 	return file_internal_contract_wire_inspection_proto_rawDescData
 }
 
-var file_internal_contract_wire_inspection_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_contract_wire_inspection_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_contract_wire_inspection_proto_goTypes = []any{
 	(*PartitionActivity)(nil),    // 0: quorate.v1.PartitionActivity
-	(*LockHolder)(nil),           // 1: quorate.v1.LockHolder
-	(*TraceEffectsRequest)(nil),  // 2: quorate.v1.TraceEffectsRequest
-	(*EffectTrace)(nil),          // 3: quorate.v1.EffectTrace
-	(*RecordedEffectResult)(nil), // 4: quorate.v1.RecordedEffectResult
-	(*DecidedLeafRequest)(nil),   // 5: quorate.v1.DecidedLeafRequest
-	(*DecidedLeaf)(nil),          // 6: quorate.v1.DecidedLeaf
-	(*EffectKeyRequest)(nil),     // 7: quorate.v1.EffectKeyRequest
-	(*Intent)(nil),               // 8: quorate.v1.Intent
-	(EffectOutcome)(0),           // 9: quorate.v1.EffectOutcome
+	(*PartitionLoad)(nil),        // 1: quorate.v1.PartitionLoad
+	(*EntityLoad)(nil),           // 2: quorate.v1.EntityLoad
+	(*LockHolder)(nil),           // 3: quorate.v1.LockHolder
+	(*TraceEffectsRequest)(nil),  // 4: quorate.v1.TraceEffectsRequest
+	(*EffectTrace)(nil),          // 5: quorate.v1.EffectTrace
+	(*RecordedEffectResult)(nil), // 6: quorate.v1.RecordedEffectResult
+	(*DecidedLeafRequest)(nil),   // 7: quorate.v1.DecidedLeafRequest
+	(*DecidedLeaf)(nil),          // 8: quorate.v1.DecidedLeaf
+	(*EffectKeyRequest)(nil),     // 9: quorate.v1.EffectKeyRequest
+	(*Intent)(nil),               // 10: quorate.v1.Intent
+	(EffectOutcome)(0),           // 11: quorate.v1.EffectOutcome
 }
 var file_internal_contract_wire_inspection_proto_depIdxs = []int32{
-	1, // 0: quorate.v1.PartitionActivity.lock_holders:type_name -> quorate.v1.LockHolder
-	8, // 1: quorate.v1.EffectTrace.intents:type_name -> quorate.v1.Intent
-	4, // 2: quorate.v1.EffectTrace.results:type_name -> quorate.v1.RecordedEffectResult
-	9, // 3: quorate.v1.RecordedEffectResult.outcome:type_name -> quorate.v1.EffectOutcome
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3,  // 0: quorate.v1.PartitionActivity.lock_holders:type_name -> quorate.v1.LockHolder
+	2,  // 1: quorate.v1.PartitionLoad.busiest_entities:type_name -> quorate.v1.EntityLoad
+	10, // 2: quorate.v1.EffectTrace.intents:type_name -> quorate.v1.Intent
+	6,  // 3: quorate.v1.EffectTrace.results:type_name -> quorate.v1.RecordedEffectResult
+	11, // 4: quorate.v1.RecordedEffectResult.outcome:type_name -> quorate.v1.EffectOutcome
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_contract_wire_inspection_proto_init() }
@@ -682,14 +837,14 @@ func file_internal_contract_wire_inspection_proto_init() {
 		return
 	}
 	file_internal_contract_wire_effect_proto_init()
-	file_internal_contract_wire_inspection_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_contract_wire_inspection_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_contract_wire_inspection_proto_rawDesc), len(file_internal_contract_wire_inspection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

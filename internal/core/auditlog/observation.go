@@ -14,6 +14,7 @@ import (
 
 // observeLeaf precedes the append of the leaf of input. It returns the trace that the leaf's sends and intents inherit.
 func (l *Ledger) observeLeaf(input *LeafInput) *wire.TraceContext {
+	l.entry.Applied.Load.CountLeaf(input.Kind, input.Outcome, l.partition)
 	trace := input.Trace
 	if input.Intent != nil {
 		trace = input.Intent.Trace

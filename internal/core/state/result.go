@@ -68,6 +68,7 @@ type Applied struct {
 	ChangedChannels []group.ID
 	OutboxesChanged bool
 	ObservedLeaves  []ObservedLeaf
+	Load            EntryLoad
 }
 
 // NewRefusal returns the Result of an item that was not executed.

@@ -32,7 +32,7 @@ func (m *metrics) collectGroups(emit emitter) {
 		emit("group_current_voters", "Voters whose replica is running and current.", float64(len(report.Status.CurrentNodes)), "group", name)
 		if report.Group != group.ControlID {
 			requestCount++
-			operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{Local: true}}
+			operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{Local: true, IncludeStoredBytes: true}}
 			m.Node.Handle(&wire.Request{Group: uint32(report.Group), Operation: operation}, func(response *wire.Response) { responses <- response })
 		}
 	}
@@ -56,6 +56,7 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 	emit("partition_audit_leaves", "Size of the audit tree.", float64(status.TreeSize), "group", name)
 	emit("partition_locks", "Entities locked by undecided transactions.", float64(status.LockCount), "group", name)
 	emit("partition_dedup_records", "Command IDs that are remembered.", float64(status.DedupRecordCount), "group", name)
+	collectLoad(emit, name, status)
 	sends := status.Sends // Nil before the first send. The alerts need these series from the start.
 	emit("sends_queued", "Sends and timers in the queue.", float64(sends.GetQueuedCount()), "group", name)
 	emit("sends_queued_bytes", "Size of the send queue.", float64(sends.GetQueuedBytes()), "group", name)
@@ -113,4 +114,17 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 		emitOutbox("effects_lost_payments", "Payments that the history lacks and no operator has acknowledged.",
 			float64(outbox.Matching.GetUnacknowledgedCount()))
 	}
+}
+
+// collectLoad emits the means of the last seconds. No label names an entity.
+func collectLoad(emit emitter, name string, status *wire.PartitionStatus) {
+	load := status.Load
+	for kind, rate := range map[string]float64{
+		"decided": load.GetDecidedRate(), "participated": load.GetParticipatedRate(), "effect_result": load.GetEffectResultRate(), "query": load.GetQueryRate(),
+	} {
+		emit("partition_operations_per_second", "Operations that the partition has executed, by kind.", rate, "group", "kind", name, kind)
+	}
+	emit("partition_busy_ratio", "Share of the time in which the partition executes, which it does serially.", load.GetBusyShare(), "group", name)
+	emit("partition_busiest_entity_ratio", "Share of the partition's commands that write its busiest entity.", load.GetBusiestEntityShare(), "group", name)
+	emit("partition_stored_bytes", "Estimated size of the leader's replica on disk.", float64(status.StoredBytes), "group", name)
 }

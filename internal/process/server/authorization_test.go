@@ -46,6 +46,7 @@ var expectedRoles = map[string]access.Role{
 	"GET /v1/partitions/{partition}/payments":                                 access.RoleAudit,
 	"GET /v1/jobs":                                                            access.RoleMonitor,
 	"GET /v1/jobs/{target_module}/{name}/{job_id}":                            access.RoleMonitor,
+	"GET /v1/partitions":                                                      access.RoleMonitor,
 	"GET /v1/activity":                                                        access.RoleMonitor,
 	"GET /v1/modules/{module}/openapi":                                        access.RoleAny,
 	"GET /v1/token":                                                           access.RoleAny,

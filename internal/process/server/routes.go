@@ -34,6 +34,7 @@ func (s *Server) listClusterRoutes() []route {
 		{"GET " + modulesPath, access.RoleAny, s.getModules},
 		{"GET /v1/modules/{module}/openapi", access.RoleAny, s.getOpenAPI},
 		{"GET /v1/token", access.RoleAny, getOwnToken},
+		{"GET /v1/partitions", access.RoleMonitor, s.getPartitions},
 		{"GET /v1/activity", access.RoleMonitor, s.getActivity},
 		{"GET /v1/partitions/{partition}/leaves/{leaf_index}/effects", access.RoleAudit, s.getEffectTrace},
 		{"GET /v1/partitions/{partition}/leaves/{leaf_index}/effect-key", access.RoleAudit, s.getEffectKey},

@@ -157,6 +157,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		OverdueVisitCount:   report.OverdueVisitCount,
 		PausedJobCount:      report.PausedJobCount,
 		Expiries:            convertSlice(report.Expiries, convertExpiry),
+		Hot:                 convertHotSpot(report.Load),
 		Indexes:             convertSlice(report.Indexes, convertIndex),
 	}
 	if sends := report.Sends; sends != nil {

@@ -78,7 +78,7 @@ func (n *Node) createPartition(entry *directory.Entry, applyLoop loop.Loop, stat
 	return partition.New(partition.Config{
 		ID: entry.ID, NodeID: n.config.ID, Cluster: entry.Cluster, Loop: applyLoop, Store: store, CommittedStore: state, Replica: owner,
 		Network: n.config.Network, Loader: n.config.Loader, Archive: n.config.Archive, ReadTrustedClock: n.guard.ReadTrustedClock,
-		Frontier: n.frontier, ReadLog: owner.ReadLog, NewScratchStore: state.NewScratchStore,
+		Frontier: n.frontier, ReadLog: owner.ReadLog, NewScratchStore: state.NewScratchStore, EstimateStoredBytes: state.EstimateStoredBytes,
 		ListReplicas:          func(peer group.ID) []group.NodeID { return n.directory.GetPartitions()[peer].GetReplicas() },
 		GetPeerDedupRetention: n.gossiper.GetPeerRetention,
 		Exports:               n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes, Memory: entryMemory{state.GetMemoryCharge(), outputs},

@@ -144,6 +144,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	digest = p.machine.GetOutputDigest()
 	if len(entry.Data) > 0 {
 		p.lastEntryTime = p.loop.GetElapsed()
+		p.activity.RecordEntry(&applied.Load, p.lastEntryTime-startTime, p.lastEntryTime)
 		p.workers.recordItems(len(applied.Results), p.config.Ticker.RecordEntry(len(applied.Results)), startTime, p.lastEntryTime)
 	}
 	if entry.Epoch != nil || p.machine.GetChannels().IsHalted() {

@@ -94,7 +94,10 @@ func connectReaders(p *Partition) {
 		Replica: p.view, Floor: p.timeFloor, Checker: p.readChecker, HoldAnswer: p.outputs.HoldAnswer,
 		DispatchRequest: p.dispatchRequest, Enqueue: p.enqueue, RequestCommit: p.outputs.RequestCommit,
 		GetUnreadableReason: p.readiness.GetUnreadableReason, RetryAfterConflict: p.outcomes.RetryAfterConflict,
-		RecordWork:    p.workers.work.addQuery,
+		RecordWork: func(duration time.Duration) {
+			p.workers.work.addQuery(duration)
+			p.activity.RecordQuery(duration, p.loop.GetElapsed())
+		},
 		HoldAtBarrier: func(r *request.Request) bool { return p.leader.barrier.holdRead(r) },
 		AwaitHandover: func(r *request.Request) bool { return p.leader.loggedQueries.AwaitHandover(r) },
 		AddRead:       func(r *request.Request, response *wire.Response) { p.leader.addRead(r, response) },

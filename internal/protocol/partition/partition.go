@@ -25,6 +25,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/schema"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/executor"
+	"github.com/nivara-health/quorate/internal/protocol/partition/activity"
 	"github.com/nivara-health/quorate/internal/protocol/partition/archiving"
 	"github.com/nivara-health/quorate/internal/protocol/partition/auditread"
 	"github.com/nivara-health/quorate/internal/protocol/partition/backgroundstep"
@@ -117,6 +118,8 @@ type Config struct {
 	FeedPageBytes int
 	// Signer is the node's key. Without one, the replica signs nothing and serves no proof.
 	Signer *audit.Signer
+	// EstimateStoredBytes returns the size of the replica on disk. Without it, that is 0.
+	EstimateStoredBytes func() uint64
 	// OnEntry, if set, lets a simulation inspect the machine and Store after each executed entry.
 	OnEntry func(*core.Machine, kv.Store)
 	// ObserveCommit, if set, runs on the Loop of a leader. It must not block, or retain its argument.
@@ -145,6 +148,7 @@ type Partition struct {
 	leader *leader
 	// lastEntryTime is the monotonic time at which the last entry with a stamp was applied.
 	lastEntryTime              time.Duration
+	activity                   activity.Meter
 	dispatchTask, nodeTickTask onceTask
 
 	requests request.Table

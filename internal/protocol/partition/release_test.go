@@ -155,7 +155,9 @@ func TestStatusRootAndStageRequestsSeeCommittedStateOnly(t *testing.T) {
 	getStatus := &wire.Request{Operation: &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}}
 	expected := g.getLeader().call(getStatus).GetPartitionStatus()
 	c.executeWithoutCommit(g, c.newCommand("add:a/1:a emit:a/1:claim", "a/1"))
-	require.Equal(t, wire.Marshal(expected), wire.Marshal(g.getLeader().call(getStatus).GetPartitionStatus()))
+	status := g.getLeader().call(getStatus).GetPartitionStatus()
+	status.Load = expected.Load // It measures work, not state.
+	require.Equal(t, wire.Marshal(expected), wire.Marshal(status))
 	root := g.replicas[1].call(&wire.Request{Operation: &wire.Request_Root{Root: &wire.RootRequest{}}}).GetRoot()
 	require.Equal(t, expected.AuditRoot, root.AuditRoot)
 

@@ -40,6 +40,10 @@ func (p *Partition) answerStatus(r *request.Request, operation *wire.PartitionSt
 			status.UnavailableReason = reason
 		}
 	}
+	status.Load = p.activity.DescribeLoad(p.loop.GetElapsed())
+	if operation.IncludeStoredBytes && p.config.EstimateStoredBytes != nil {
+		status.StoredBytes = p.config.EstimateStoredBytes()
+	}
 	if operation.IncludeActivity {
 		status.Activity = p.describeActivity(machine)
 	}

@@ -122,7 +122,7 @@ func TestNeededEntriesAreRetainedUpToTheSizeOfTheState(t *testing.T) {
 		f.applyEntries(log, state, 400, rowBytes)
 		firstIndex, _ := log.FirstIndex()
 		require.Equal(t, isRetained, firstIndex == 2, "rows of %d bytes", rowBytes)
-		require.LessOrEqual(t, log.GetRetainedBytes(0), max(uint64(f.limits.LogBytes), state.estimateStoredBytes()))
+		require.LessOrEqual(t, log.GetRetainedBytes(0), max(uint64(f.limits.LogBytes), state.EstimateStoredBytes()))
 		requireEntriesAfter(t, log, firstIndex-1)
 	}
 }

@@ -174,7 +174,7 @@ func (l *Log) limitToStateSize() {
 	if l.GetRetainedBytes(0) <= maxBytes {
 		return
 	}
-	maxBytes = max(maxBytes, l.state.estimateStoredBytes())
+	maxBytes = max(maxBytes, l.state.EstimateStoredBytes())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for r := &l.retained; r.sumBytesAfter(0) > maxBytes && (r.snapshotIndex == 0 || r.getFileEnd(0) <= r.snapshotIndex); {
@@ -247,8 +247,8 @@ func (o *obsoleteFiles) sumBytes() (byteCount uint64) {
 	return byteCount
 }
 
-// estimateStoredBytes returns the size on disk of the state's rows and segment files. It is safe for concurrent use.
-func (s *State) estimateStoredBytes() uint64 {
+// EstimateStoredBytes returns the size on disk of the state's rows and segment files. It is safe for concurrent use.
+func (s *State) EstimateStoredBytes() uint64 {
 	prefix := newStatePrefix(s.id, s.getCommittedMarker().generation)
 	byteCount, err := s.store.engine.EstimateByteCount(prefix[:], prefix.getEnd())
 	_ = s.store.recordFault(err)

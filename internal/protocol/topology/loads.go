@@ -197,7 +197,9 @@ func (l *Loads) getNode(id uint32) nodeLoad {
 func (l *Loads) getCapacity(id uint32) float64 {
 	load := l.getNode(id)
 	if load.ownTime > load.medianTime {
-		return min(load.AvailableCores, load.Cores*load.medianTime/load.ownTime)
+		// A few preemptions, as while a node catches up, dominate a short measurement.
+		confidence := min(float64(load.reportCount)/capacityWindow, 1)
+		return min(load.AvailableCores, load.Cores*(1-confidence*(1-load.medianTime/load.ownTime)))
 	}
 	return load.AvailableCores
 }

@@ -60,6 +60,14 @@ func (r *Result) FormatText() string {
 		parameters.ProviderSkew, parameters.MemberCount, parameters.MemberSkew, parameters.MinLineCount, parameters.MaxLineCount, parameters.Seed)
 	writeRow("", "%.3g%% cross-partition, %.3g%% retries, %.3g%% reversals, %.3g%% reads",
 		100*parameters.CrossPartitionShare, 100*parameters.RetryShare, 100*parameters.ReversalShare, 100*parameters.ReadShare)
+	if parameters.HotProviderPeriod > 0 {
+		writeRow("", "%.3g%% for a hot provider, which changes every %d operations", 100*parameters.HotProviderShare, parameters.HotProviderPeriod)
+	} else if parameters.HotProviderShare > 0 {
+		writeRow("", "%.3g%% for one hot provider", 100*parameters.HotProviderShare)
+	}
+	if parameters.SharedProviderName != "" {
+		writeRow("", "the ledgers of the providers that are shared as %s are checked only for including this run", parameters.SharedProviderName)
+	}
 	if r.PreloadedCount > 0 {
 		writeRow("", "%d operations loaded before the trials", r.PreloadedCount)
 	}

@@ -204,7 +204,7 @@ func (g *Generator) generateClaim(index int) Operation {
 	providerIndex := g.providerDistribution.drawRank(&random, g.parameters.ProviderCount)
 	isHot := g.parameters.HotProviderShare > 0 && random.drawFraction() < g.parameters.HotProviderShare
 	if isHot {
-		providerIndex = 0
+		providerIndex = index / max(g.parameters.HotProviderPeriod, 1) % g.countHotProviders()
 	}
 	home := providerIndex % partitionCount
 	crossPartition := (random.drawFraction() < g.parameters.CrossPartitionShare || isHot) && partitionCount > 1
@@ -221,6 +221,19 @@ func (g *Generator) generateClaim(index int) Operation {
 	}
 	operation.lineRandom = random
 	return operation
+}
+
+// countHotProviders returns the number of providers, from index 0 on, that are hot in turn.
+func (g *Generator) countHotProviders() int {
+	if g.parameters.HotProviderPeriod == 0 {
+		return 1
+	}
+	return min(g.GetPartitionCount(), g.parameters.ProviderCount)
+}
+
+// isSharedProvider reports whether other runs may change the provider's ledger.
+func (g *Generator) isSharedProvider(providerIndex int) bool {
+	return g.parameters.SharedProviderName != "" && providerIndex < g.countHotProviders()
 }
 
 // getDecider returns the partition of operation's provider.
@@ -280,5 +293,9 @@ func formatBankAccount(providerIndex int) string { return "ACCT-" + strconv.Itoa
 func (g *Generator) appendEntityID(buffer []byte, prefix byte, index int) []byte {
 	groups := g.partitionGroups[index%g.GetPartitionCount()]
 	buffer = append(append(buffer, groups[index/g.GetPartitionCount()%len(groups)]...), '/', prefix)
-	return append(append(strconv.AppendInt(buffer, int64(index), 10), '-'), g.runID...)
+	suffix := g.runID
+	if prefix == 'P' && g.isSharedProvider(index) {
+		suffix = g.parameters.SharedProviderName
+	}
+	return append(append(strconv.AppendInt(buffer, int64(index), 10), '-'), suffix...)
 }

@@ -8,6 +8,8 @@ package workload
 import (
 	"errors"
 	"fmt"
+	"math"
+	"regexp"
 
 	"github.com/nivara-health/quorate/internal/verify/workload/model"
 )
@@ -30,6 +32,10 @@ type Parameters struct {
 	CrossPartitionShare float64 `json:"cross_partition_share"`
 	// HotProviderShare is the share of claims that go to provider 0 from other partitions, whatever the other parameters.
 	HotProviderShare float64 `json:"hot_provider_share"`
+	// HotProviderPeriod, unless it is 0, is the number of operations after which the next provider is the hot one. It is on the next partition.
+	HotProviderPeriod int `json:"hot_provider_period,omitempty"`
+	// SharedProviderName, if set, ends the hot providers' IDs instead of the run's ID, so all runs with that name have them in common.
+	SharedProviderName string `json:"shared_provider_name,omitempty"`
 	// RetryShare, ReversalShare and ReadShare are shares of all operations; the rest are new claims.
 	RetryShare    float64 `json:"retry_share"`
 	ReversalShare float64 `json:"reversal_share"`
@@ -64,11 +70,22 @@ func (p Parameters) Validate() error {
 		checkRange("maximum line count", p.MaxLineCount, p.MinLineCount, model.MaxLineCount),
 		checkRange("cross-partition share", p.CrossPartitionShare, 0, 1),
 		checkRange("hot provider share", p.HotProviderShare, 0, 1),
+		checkRange("hot provider period", p.HotProviderPeriod, 0, math.MaxInt),
+		checkSharedProviderName(p.SharedProviderName),
 		checkRange("retry share", p.RetryShare, 0, 1),
 		checkRange("reversal share", p.ReversalShare, 0, 1),
 		checkRange("read share", p.ReadShare, 0, 1),
 		checkRange("sum of the retry, reversal and read shares", p.RetryShare+p.ReversalShare+p.ReadShare, 0, 1),
 	)
+}
+
+var sharedProviderNamePattern = regexp.MustCompile(`^[A-Za-z0-9]{0,16}$`)
+
+func checkSharedProviderName(name string) error {
+	if !sharedProviderNamePattern.MatchString(name) {
+		return fmt.Errorf("shared provider name is %q, expected at most 16 letters and digits", name)
+	}
+	return nil
 }
 
 func checkRange[T int | float64](name string, value, minimum, maximum T) error {

@@ -93,7 +93,10 @@ func (r *Run) SetUp(ctx context.Context) error {
 		provider := map[string]string{"provider_id": r.generator.FormatProviderID(index), "bank_account": formatBankAccount(index)}
 		return Request{ID: r.backend.NewCommandID(), Handler: "register_provider", Body: encodeJSON(provider)}
 	}
-	return r.sendAll(ctx, providerCount+r.generator.parameters.MemberCount, buildRequest, func(_ int, answer Answer, err error) error {
+	return r.sendAll(ctx, providerCount+r.generator.parameters.MemberCount, buildRequest, func(index int, answer Answer, err error) error {
+		if model.Rejection(answer.Rejection) == model.AlreadyExists && r.generator.isSharedProvider(index) {
+			return err
+		}
 		return decodeResult(answer, err, nil)
 	})
 }

@@ -77,6 +77,8 @@ type verifier struct {
 
 type providerState struct {
 	isUsed bool
+	// isShared is set if other runs have commands for the provider too.
+	isShared bool
 	// isOrderUnknown is set if the receipts do not order the provider's commands.
 	isOrderUnknown bool
 	reversedCents  int64

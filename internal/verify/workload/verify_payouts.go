@@ -152,7 +152,7 @@ func (v *verifier) checkCall(call *gatewayCall, payouts []payoutState) error {
 // payouts. After a reversal they depend on the order of the provider's
 // commands and declines, which receipts show only for single-partition commands.
 func (p *providerState) hasExactPayouts() bool {
-	return p.reversedCents == 0 || (!p.isOrderUnknown && p.ledger.PayoutFailedCents == 0)
+	return !p.isShared && (p.reversedCents == 0 || !p.isOrderUnknown && p.ledger.PayoutFailedCents == 0)
 }
 
 func (v *verifier) checkPayoutAmounts(payouts []payoutState) {
@@ -175,7 +175,9 @@ func (v *verifier) checkLedgers(context.Context) error {
 		v.model.RecordPayoutResult(providerID, provider.appliedCents, true)
 		v.model.RecordPayoutResult(providerID, provider.declinedCents, false)
 		expected := v.model.GetLedger(providerID)
-		if !provider.hasExactPayouts() {
+		if provider.isShared {
+			expected = addOtherRuns(expected, provider.ledger)
+		} else if !provider.hasExactPayouts() {
 			expected.OverpaymentCents = min(max(provider.ledger.OverpaymentCents, 0), provider.reversedCents)
 			expected.PayoutIssuedCents = expected.PayableCents + expected.OverpaymentCents
 		}
@@ -186,4 +188,12 @@ func (v *verifier) checkLedgers(context.Context) error {
 		}
 	}
 	return nil
+}
+
+// addOtherRuns returns the ledger nearest to observed that includes own, the part of one run. No run reverses another's claims.
+func addOtherRuns(own, observed model.Ledger) model.Ledger {
+	observed.ClaimCount, observed.PayableCents = max(observed.ClaimCount, own.ClaimCount), max(observed.PayableCents, own.PayableCents)
+	observed.PayoutSettledCents = max(observed.PayoutSettledCents, own.PayoutSettledCents)
+	observed.PayoutFailedCents = max(observed.PayoutFailedCents, own.PayoutFailedCents)
+	return observed
 }

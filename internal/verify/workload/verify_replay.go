@@ -84,6 +84,7 @@ func (v *verifier) replayCommands(ctx context.Context) error {
 		v.model.EnrollMember(v.generator.GenerateEnrollment(index))
 	}
 	for index := range v.providers {
+		v.providers[index].isShared = v.generator.isSharedProvider(index)
 		v.model.RegisterProvider(v.generator.FormatProviderID(index))
 	}
 	partitionCommands, unorderedCommands, reads := v.groupOperations()

@@ -249,3 +249,10 @@ func loseClaimsBeforeVerification(backend *fakeBackend) {
 		return execute()
 	}
 }
+
+func TestSharedLedgerMustIncludeTheRun(t *testing.T) {
+	own := model.Ledger{ClaimCount: 2, PayableCents: 200, PayoutIssuedCents: 200, PayoutSettledCents: 200}
+	whole := model.Ledger{ClaimCount: 5, PayableCents: 500, PayoutIssuedCents: 500, PayoutSettledCents: 500}
+	require.Equal(t, whole, addOtherRuns(own, whole))
+	require.NotEqual(t, own, addOtherRuns(whole, own))
+}

@@ -72,6 +72,22 @@ export interface ActivityReport {
   lock_holders: LockHolder[];
 }
 
+export interface PartitionSummary { id: number; state: string; error?: string; leader?: string; load?: PartitionLoad }
+
+export interface PartitionLoad {
+  command_rate: number;
+  decided_rate: number;
+  effect_result_rate: number;
+  query_rate: number;
+  busy_share: number;
+  is_hot: boolean;
+  stored_bytes: number;
+  busiest_entities: EntityLoad[];
+}
+
+/** Only the role admin gets the ID. */
+export interface EntityLoad { type: string; id?: string; share: number }
+
 export interface LockHolder {
   command_id?: string;
   module: string;

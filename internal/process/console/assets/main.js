@@ -6,6 +6,7 @@ import { Api, ApiError } from "./api.js";
 import { openCommand } from "./command.js";
 import { openDeployments } from "./deployments.js";
 import { createAlert, createBadge, createButton, createElement, createGroup, createLink, createNote, createSection } from "./dom.js";
+import { openLoad } from "./load.js";
 import { openLocks } from "./locks.js";
 import { openOutbox } from "./outbox.js";
 import { openOverview } from "./overview.js";
@@ -21,7 +22,9 @@ import { createSignInForm } from "./sign_in.js";
 const POLL_INTERVAL_MS = 2000;
 const OUTDATED_TIMEOUT_MS = 3000;
 const TOKEN_STORAGE_KEY = "quorate.token";
-const PAGES = new Map([["Overview", openOverview], ["Locks", openLocks], ["Outbox", openOutbox], ["Deployments", openDeployments], ["Command", openCommand]]);
+const PAGES = new Map([
+  ["Overview", openOverview], ["Load", openLoad], ["Locks", openLocks], ["Outbox", openOutbox], ["Deployments", openDeployments], ["Command", openCommand],
+]);
 
 /** @param {string} secret */
 async function signIn(secret) {

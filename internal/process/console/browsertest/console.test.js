@@ -60,6 +60,21 @@ test("the overview shows leaders, and the commands of another node's partition",
   assert.match((await page.locator(".chart path.accent").first().getAttribute("d")) ?? "", /L/);
 });
 
+test("the load page names a busy entity, and sorts the partitions by a column", async (t) => {
+  const page = await openConsole(t);
+  await openPage(page, "Load");
+  const providerID = `r02/${crypto.randomUUID()}`;
+  submitCommand("register_provider", { provider_id: providerID, bank_account: "0" });
+  await page.getByRole("button", { name: "Commands/s order" }).click();
+  let accountNumber = 0;
+  await waitUntil(async () => {
+    submitCommand("update_provider", { provider_id: providerID, bank_account: String(++accountNumber) });
+    return new RegExp(`^2serving.*provider ${providerID}`).test((await page.locator("tbody tr").first().textContent()) ?? "");
+  });
+  await page.getByRole("button", { name: "Partition order" }).click();
+  assert.deepEqual(await page.locator("td:first-child").allTextContents(), ["0", "1", "2"]);
+});
+
 test("a receipt leads to its code, proof and payout", async (t) => {
   const claim = prepareClaim("followed");
   const response = submitCommand("submit_claim", claim);
