@@ -53,7 +53,11 @@ func (n *nightlyTest) waitForStatusText(expected string) {
 
 // Only an earlier release serves, and so can be backed up, before it has compared its disks with the archive.
 func TestRestoreRefusesABackupOfDisksOlderThanTheArchive(t *testing.T) {
-	n := startNightlyTestWithBinary(t, buildRelease(t, fourthRelease), func(node *config.Node) {
+	// That release's bootstrap marker has only the line with the cluster's ID.
+	wrapperPath := filepath.Join(t.TempDir(), "quorate")
+	script := fmt.Sprintf("#!/bin/sh\nif [ -f \"$3.bootstrap\" ]; then sed -i '2,$d' \"$3.bootstrap\"; fi\nexec %q \"$@\"\n", buildRelease(t, fourthRelease))
+	require.NoError(t, os.WriteFile(wrapperPath, []byte(script), 0o700))
+	n := startNightlyTestWithBinary(t, wrapperPath, func(node *config.Node) {
 		node.Cluster.ProtocolVersion, node.Cluster.Gateways[0].ListURL = fourthRelease.protocolVersion, ""
 	})
 	n.rollsForward = true
