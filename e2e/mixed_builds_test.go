@@ -79,11 +79,12 @@ func TestMixedBuildsApplyEntriesOfProtocol5Alike(t *testing.T) {
 	installBinary(t, released, installedPath)
 	cluster, connection := startDevBinary(t, installedPath, directory,
 		"--base-port", strconv.Itoa(reserveBasePort(t)), "--partitions", "4", "--dedup-retention", "1m")
-	load := startFeatureLoad(t, cluster, connection, released)
+	load, expiry := startFeatureLoad(t, cluster, connection, released), startExpiryLoad(t, cluster, connection, released)
 	runPhase := func(arguments ...string) {
 		cluster.runClientCommand(t, 0, arguments...)
 		for range burstsPerPhase {
 			load.submitBurst(t, connection)
+			expiry.submitPurchase(t)
 		}
 		requireNoRebuild(t, directory)
 	}
@@ -99,7 +100,10 @@ func TestMixedBuildsApplyEntriesOfProtocol5Alike(t *testing.T) {
 	runPhase("cluster", "restart", "--node", "n4")
 	runPhase("feed", "disable")
 	runPhase("cluster", "restart")
+	require.NotZero(t, expiry.countExpiredRows(t), "only the leaders of the release begin deletions")
 	runPhase("cluster", "finalize-upgrade")
+	expiry.requireAllRowsExpire(t)
+	cluster.runClientCommand(t, 0, "expiry", "stop", "purchases")
 	fixtureCluster{t, directory}.waitForArchive(connection)
 	requireNoRebuild(t, directory)
 }

@@ -167,13 +167,46 @@ func TestLeafOfADependentNamesThatOfItsOwner(t *testing.T) {
 	require.Equal(t, []uint64{0, c.partitions[0].GetTree().GetSize() - 1}, []uint64{uint64(leaf.Decision.Partition), leaf.Decision.LeafIndex})
 }
 
-func TestReadAtACutWaitsForTheDependentOfADeletedOwner(t *testing.T) {
-	c := newNotesCluster(t, version.Sixth)
-	c.putOwner("a/1", "b/1")
+func TestDependentIsInACutExactlyIfItsOwnerIs(t *testing.T) {
+	c := newIndexedCluster(t, "by_time=time1")
+	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
+	c.putRow("b/1", "claim", futureUnixSeconds, "")
 	c.setRetention(rowRetention, 0)
 	c.runPass(0)
 	c.deliver(0, 1)
-	require.True(t, c.partitions[1].holds.IsLockedByCommand("account:b/1", uint64(len(c.partitions[1].log))))
+	undecided := c.takeCut()
+	c.deliver(1, 0)
+	decided := c.takeCut()
+	require.True(t, decided.readPage(1, 10).Conflict, "partition 1 has not logged the outcome")
+	c.deliverAll()
+	require.Equal(t, "a/1:claim b/1:claim", undecided.listRows(0, 10)+" "+undecided.listRows(1, 10))
+	require.Empty(t, decided.listRows(0, 10)+decided.listRows(1, 10))
+}
+
+func TestOwnersBeyondTheFuelOfAnAttemptRestart(t *testing.T) {
+	c := newNotesCluster(t, version.Sixth)
+	for _, name := range []string{"1", "2", "3"} {
+		c.putOwner("a/"+name, "?b/"+name)
+	}
+	c.putRow("b/1/notes", "claim", oldUnixSeconds, "loop")
+	c.putRow("b/2/notes", "claim", oldUnixSeconds, "loop")
+	c.setRetention(rowRetention, 0)
+	c.runPass(0)
+	c.deliver(0, 1)
+	c.deliver(1, 0)
+	require.True(t, c.hasRow("a/3", "claim"))
+	require.False(t, c.hasOwnerAfterDelivery("a/3", "b/3"))
+	require.EqualValues(t, 2, c.getExpiry(0).FailedRowCount)
+}
+
+func TestPaymentKeepsADependentWhoseOwnTimeIsAboveItsFloor(t *testing.T) {
+	c := newNotesCluster(t, version.Sixth)
+	c.putRow("a/1", "claim", oldUnixSeconds, "b/1")
+	c.setRetention(rowRetention, 0, 1)
+	c.run(fmt.Sprintf("date:b/1:claim:%d emit:b/1:appeal", startUnixSeconds), "b/1")
+	require.True(t, c.hasOwnerAfterPass())
+	c.finishIntents("b/1")
+	require.False(t, c.hasOwnerAfterPass() || c.hasRow("b/1", "claim"))
 }
 
 // A lock of either age delays the deletion, but does not leave it to the next pass.
@@ -387,6 +420,17 @@ func TestEarlierIntentKeepsEveryDependentOfItsEntity(t *testing.T) {
 			c.protocolVersion = version.Fifth
 			c.advanceTime(time.Hour)
 			c.setRetention(rowRetention, 2)
+			c.deliverAll()
+		},
+		"decided before the deployment": func(c expiringCluster) {
+			c.protocolVersion = version.Sixth
+			c.deployArtifact(c.changeExpiringArtifact(withoutHandler))
+			c.setRetention(rowRetention, 0, 1)
+			c.setRetention(rowRetention/2, 2)
+			c.submit(c.newCommand(script, "b/1", "c/1"))
+			c.deliver(1, 2)
+			c.deployArtifact(c.changeExpiringArtifact(addNotes))
+			c.advanceTime(time.Hour)
 			c.deliverAll()
 		},
 		"before the deployment": func(c expiringCluster) {
