@@ -10,7 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
 
-func TestOnlyServingLeadersShowThatNothingIsArchived(t *testing.T) {
+func TestOnlyConfirmedLeadersShowThatNothingIsArchived(t *testing.T) {
 	unarchived := &wire.PartitionStatus{Serving: true}
 	for name, test := range map[string]struct {
 		lastStatus           *wire.PartitionStatus
@@ -18,11 +18,14 @@ func TestOnlyServingLeadersShowThatNothingIsArchived(t *testing.T) {
 	}{
 		"nothing archived": {unarchived, false, true},
 		"archived":         {&wire.PartitionStatus{ArchivedIndex: 1}, true, true},
-		"not serving":      {&wire.PartitionStatus{}, false, false},
+		"not serving":      {&wire.PartitionStatus{}, false, true},
 		"no leader":        {nil, false, false},
 	} {
 		execute := func(_ context.Context, request *wire.Request) (*wire.Response, error) {
 			status := []*wire.PartitionStatus{unarchived, test.lastStatus}[request.Group]
+			if !request.GetPartitionStatus().GetConfirmLeadership() {
+				status = unarchived // A deposed leader answers.
+			}
 			if status == nil {
 				return nil, errors.New("unavailable")
 			}
