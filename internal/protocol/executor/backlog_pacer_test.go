@@ -37,3 +37,25 @@ func TestBacklogOfACongestedPartitionDrainsSlightlyFasterThanItGrows(t *testing.
 	measureRateUnderLoad()
 	require.Greater(t, measureRateUnderLoad(), 4000.0)
 }
+
+// Each commit time holds far more results than maxUncommittedResults.
+func TestDeliveryKeepsPaceWithNewIntentsAtADistantQuorum(t *testing.T) {
+	const intentsPerSecond = 30_000
+	c := newTestCluster(t, 1, 3, func(gateway *config.Gateway) {
+		enableBulk(gateway)
+		gateway.RequestsPerSecond, gateway.MaxConcurrency = 100_000, 8192
+	})
+	c.commitDelay = 70 * time.Millisecond
+	p := c.addPartition(0)
+	p.electLeader(c.nodes[0])
+	measureMaxPendingCount := func(duration time.Duration) (maxPendingCount uint64) {
+		for range duration / (10 * time.Millisecond) {
+			p.addIntents(intentsPerSecond / 100)
+			c.RunFor(10 * time.Millisecond)
+			maxPendingCount = max(maxPendingCount, p.state.PendingCount)
+		}
+		return maxPendingCount
+	}
+	measureMaxPendingCount(5 * time.Second)
+	require.Less(t, float64(measureMaxPendingCount(2*time.Second)), 2*intentsPerSecond*c.commitDelay.Seconds())
+}

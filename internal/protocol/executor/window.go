@@ -23,8 +23,9 @@ const (
 	// minReservationPeriod. If it lasted only one, the rate could never grow (journal/effect-delivery.md).
 	reservationCommitCount = 3
 	minReservationPeriod   = 50 * time.Millisecond
-	// No reservation is proposed while more than maxUncommittedResults wait for the log. They precede
-	// commands and transaction messages there, so a backlog must not drain faster than they commit.
+	// While more than maxUncommittedResults wait for their commit, sends follow the rate of new intents (backlogPacer).
+	// Results precede commands in the log, so a backlog must not drain faster than they commit. Stopping all
+	// sends instead would limit a partition to about this many results in each commit time.
 	maxUncommittedResults = 384
 )
 
@@ -244,10 +245,11 @@ func (w *window) extendReservation(state *wire.OutboxState, sendLimit uint64) {
 	}
 	lead := max(w.currentStartCount, w.previousStartCount, implicitReservation/2)
 	reserved := max(sendLimit, w.proposedReservation)
-	if nextUnsent+lead/2 <= reserved || w.resultCount > w.countCommitted(state)+maxUncommittedResults {
+	if nextUnsent+lead/2 <= reserved {
 		return
 	}
-	next := w.backlogPacer.limitReservation(nextUnsent+lead, reserved, state.LastSequence, isOverdue && w.executor.outbox.IsCongested())
+	isCongested := w.resultCount > w.countCommitted(state)+maxUncommittedResults || isOverdue && w.executor.outbox.IsCongested()
+	next := w.backlogPacer.limitReservation(nextUnsent+lead, reserved, state.LastSequence, isCongested)
 	// A paced reservation could otherwise follow each new intent.
 	if next < nextUnsent+lead && (next <= reserved || w.proposedReservation > sendLimit) {
 		return
