@@ -31,7 +31,7 @@ import (
 	"github.com/nivara-health/quorate/internal/protocol/partition/view"
 )
 
-// An entry takes up to flow.MaxEntryItems each of channel batches, other internal items and requests, and no more once it has maxEntryBytes.
+// An entry takes up to flow.MaxEntryItems each of channel batches and requests, other internal items as takeInternalItems says, and no more once it has maxEntryBytes.
 const maxEntryBytes = 1 << 20
 
 // leaderDependencies is what a leader uses of its replica. machine and verifier stay the same during a term.
@@ -248,7 +248,8 @@ func (l *leader) proposeEntry() bool {
 	entry.MayVisitRows, entry.AcceptedLossEpoch = l.mayVisitRows(), l.paymentHolds.GetUnloggedLossEpoch()
 	isGateClosed := l.paymentHolds.IsGateClosed()
 
-	byteCount := l.takeInternalItems(entry)
+	_, queuedCount := l.requests.Flow.CountQueued()
+	byteCount := l.takeInternalItems(entry, queuedCount)
 
 	proposed := &outcome.Proposal{Term: l.term, ProposeTime: now, Reads: l.reads}
 	l.reads = nil

@@ -29,14 +29,18 @@ func (l *leader) weighInternalItems() int {
 
 // takeInternalItems moves the oldest internal items to entry, and returns their size. Channel batches have
 // a limit of their own, since their attempts hold locks and must not wait behind a backlog of effect results.
-func (l *leader) takeInternalItems(entry *corepb.Entry) (byteCount int) {
+//
+// Each request and message of the entry can emit an intent, so each adds room for one result. With a fixed limit, the
+// results of a saturated partition would fall behind: a batch has any number of messages.
+func (l *leader) takeInternalItems(entry *corepb.Entry, queuedRequestCount int) (byteCount int) {
+	otherLimit := flow.MaxEntryItems + min(queuedRequestCount, flow.MaxEntryItems) + countFirstMessages(l.internalItems)
 	var batchWeight, otherWeight int
 	l.internalItems = slices.DeleteFunc(l.internalItems, func(item *corepb.Item) bool {
-		weight := &otherWeight
+		weight, limit := &otherWeight, otherLimit
 		if item.GetChannelBatch() != nil {
-			weight = &batchWeight
+			weight, limit = &batchWeight, flow.MaxEntryItems
 		}
-		if *weight >= flow.MaxEntryItems || byteCount >= maxEntryBytes {
+		if *weight >= limit || byteCount >= maxEntryBytes {
 			return false
 		}
 		entry.Items = append(entry.Items, item)
@@ -44,6 +48,17 @@ func (l *leader) takeInternalItems(entry *corepb.Entry) (byteCount int) {
 		return true
 	})
 	return byteCount
+}
+
+// countFirstMessages counts the messages of the channel batches that one entry takes from items.
+func countFirstMessages(items []*corepb.Item) (messageCount int) {
+	batchCount := 0
+	for _, item := range items {
+		if batch := item.GetChannelBatch(); batch != nil && batchCount < flow.MaxEntryItems {
+			batchCount, messageCount = batchCount+1, messageCount+len(batch.Messages)
+		}
+	}
+	return messageCount
 }
 
 // countEntryItems counts each message and each result of a batch as an item.
