@@ -101,8 +101,12 @@ func (l *lineageTest) restoreToNode(flags ...string) *restoredNode {
 	return l.restoreToNodes(1, flags...)[0]
 }
 
-func (l *lineageTest) restoreToNodes(nodeCount int, flags ...string) (nodes []*restoredNode) {
-	directory, addresses := filepath.Join(l.TempDir(), "restored"), listLoopbackAddresses(reserveBasePort(l.T), nodeCount)
+func (l *lineageTest) restoreToNodes(nodeCount int, flags ...string) []*restoredNode {
+	return l.restoreToAddresses(listLoopbackAddresses(reserveBasePort(l.T), nodeCount), flags...)
+}
+
+func (l *lineageTest) restoreToAddresses(addresses []string, flags ...string) (nodes []*restoredNode) {
+	directory := filepath.Join(l.TempDir(), "restored")
 	l.runRestore(0, directory, append(flags, "--node-url", "http://"+strings.Join(addresses, ",http://"))...)
 	clusterFilePath := filepath.Join(directory, localcluster.ClusterFileName)
 	file, err := client.LoadClusterFile(clusterFilePath)

@@ -84,6 +84,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [archive-cpu](archive-cpu.md): The archive's CPU time, and a follower as the writer of segments
 - [archive-read-ahead](archive-read-ahead.md): Reading the archive ahead, for restores, replays and the feed
 - [archive-requests](archive-requests.md): An interval of segments that follows the load
+- [added-partitions-in-backups](added-partitions-in-backups.md): Backups and restores with a growing number of partitions
 - [backup-retention](backup-retention.md): What maintenance must know before it overwrites or deletes
 - [archive-packs](archive-packs.md): Packing old segments, and replaying from a backup
 - [backup](backup.md): A consistent backup of partitions that exchange messages

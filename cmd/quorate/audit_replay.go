@@ -119,10 +119,13 @@ func (c *auditReplayCommand) listBackups(ctx context.Context, store *blobstore.S
 		if index > 0 && now.Sub(manifest.GetCutTime()) < minBackupAge {
 			continue
 		}
-		backups = append(backups, replay.Backup{Name: name, LoadPartition: func(ctx context.Context, id group.ID, state *storage.State) (uint64, error) {
-			position, err := backup.LoadGroup(ctx, store, manifest, id, state)
-			return position.GetIndex(), err
-		}})
+		backups = append(backups, replay.Backup{
+			Name: name, PartitionCount: manifest.CountPartitions(),
+			LoadPartition: func(ctx context.Context, id group.ID, state *storage.State) (uint64, error) {
+				position, err := backup.LoadGroup(ctx, store, manifest, id, state)
+				return position.GetIndex(), err
+			},
+		})
 		if len(backups) == maxTriedBackupCount {
 			break
 		}

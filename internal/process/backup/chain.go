@@ -35,20 +35,27 @@ func buildChain(last *Manifest, readManifest func(name string) (*Manifest, error
 }
 
 func checkParent(child, parent *Manifest) error {
-	if parent.Cluster.ID != child.Cluster.ID || len(parent.Groups) != len(child.Groups) {
-		return fmt.Errorf("it is of cluster %s with %d groups, expected %s with %d", parent.Cluster.ID, len(parent.Groups), child.Cluster.ID, len(child.Groups))
+	if parent.Cluster.ID != child.Cluster.ID {
+		return fmt.Errorf("it is of cluster %s, expected %s", parent.Cluster.ID, child.Cluster.ID)
 	}
-	for index, described := range child.Groups {
-		if actual := convertPosition(parent.Groups[index].Snapshot); described.Base != nil && actual != convertPosition(described.Base) {
+	for _, described := range child.Groups {
+		base := parent.GetGroup(group.ID(described.Group))
+		if base == nil && described.Base != nil {
+			return fmt.Errorf("it has no %s", formatGroup(group.ID(described.Group)))
+		}
+		if actual := convertPosition(base.GetSnapshot()); described.Base != nil && actual != convertPosition(described.Base) {
 			return fmt.Errorf("its %s is at %+v, expected %+v", formatGroup(group.ID(described.Group)), actual, convertPosition(described.Base))
 		}
 	}
 	return nil
 }
 
-// listImages returns the last backup with a full image of the group, and those after it.
+// listImages returns the last backup with a full image of the group, and those after it. It is empty if the last one lacks the group.
 func (c Chain) listImages(id group.ID) Chain {
 	first := len(c) - 1
+	if c[first].GetGroup(id) == nil {
+		return nil
+	}
 	for c[first].GetGroup(id).Base != nil {
 		first--
 	}

@@ -92,7 +92,7 @@ type groupExport struct {
 	candidates []uint32
 	// node holds the export.
 	node uint32
-	// lastSnapshot is that of the nodes' last backup, if they write this one and have one.
+	// lastSnapshot is that of the nodes' last backup, if they write this one, and that has the group.
 	lastSnapshot *backuppb.Position
 	usesRowHash  bool
 	parts        export.PartBuilder
@@ -169,7 +169,7 @@ func (c *creation) describeCluster(ctx context.Context) error {
 	}
 	c.renewalUnixNanos = c.Source.GetUnixNanos() + int64(renewalInterval)
 	c.clusterID = description.ClusterId
-	for index, described := range append([]*wire.GroupDescription{description.Control}, description.Partitions...) {
+	for index, described := range listBackupGroups(description) {
 		// The rotation spreads the reads over the followers.
 		candidates := slices.DeleteFunc(slices.Clone(described.GetReplicaNodes()), func(node uint32) bool { return node == described.LeaderNode })
 		if offset := index % max(len(candidates), 1); offset > 0 {
@@ -260,7 +260,7 @@ func (c *creation) openExport(ctx context.Context, g *groupExport) error {
 	}
 	var candidates []candidate
 	for _, node := range sortSilentLast(g.candidates, c.isSilent) {
-		candidates = append(candidates, candidate{node, c.manifest.ParentName != ""})
+		candidates = append(candidates, candidate{node, c.manifest.ParentName != "" && g.lastSnapshot != nil})
 	}
 	failures := []error{errors.New("no replica can take a snapshot")}
 	for ; len(candidates) > 0; candidates = candidates[1:] {

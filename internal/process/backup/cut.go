@@ -67,6 +67,8 @@ func (t *Target) runStep(ctx context.Context, request *backuppb.WorkerRequest) (
 type CutOptions struct {
 	Store    ObjectStore
 	Manifest *Manifest
+	// PartitionCount is that of the archive. It counts only if the backup has fewer.
+	PartitionCount int
 	// Archive is nil to restore the backup alone.
 	Archive Archive
 	// ArchiveKeyFile, if it is set, decrypts the paths and queries of the logged gateways.
@@ -149,7 +151,7 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 	}
 	cut, err := b.describeCut(ctx)
 	if err == nil {
-		err = describeGroupError(group.ControlID, restoreControl(controlEntries, b.partitions, &b.CutOptions))
+		err = describeGroupError(group.ControlID, restoreControl(controlEntries, b.listServingPartitions(), &b.CutOptions))
 	}
 	if readErr := checkMachines(b.partitions); readErr != nil {
 		return nil, readErr
@@ -181,9 +183,10 @@ func (b *cutBuilder) createPartitions() error {
 			untilUnixNanos = b.Until.UnixNano()
 		}
 	}
-	for _, described := range b.Manifest.Groups[1:] {
+	for _, id := range b.ListPartitions() {
+		described := b.Manifest.GetStart(id)
 		selection := &backuppb.History{LastBackupIndex: described.End.Index, ExcludesArchive: b.NoRollForward, UntilUnixNanos: untilUnixNanos}
-		p := &restoredPartition{History: History{History: selection, Partition: group.ID(described.Group)}, manifest: described}
+		p := &restoredPartition{History: History{History: selection, Partition: id}, manifest: described}
 		for index, target := range b.Targets {
 			if slices.Contains(target.Groups, p.Partition) {
 				p.replicas = append(p.replicas, &restoredReplica{id: p.Partition, target: target, workerIndex: index})
@@ -229,7 +232,7 @@ func (b *cutBuilder) loadGroups(ctx context.Context) ([]*backuppb.Entry, error) 
 		targetConcurrency = 1
 	}
 	err = runForEach(ctx, targetConcurrency, b.Targets, func(ctx context.Context, target *Target) error {
-		step := &backuppb.BeginStep{Manifest: encodedManifest, PlanId: b.computePlanID()}
+		step := &backuppb.BeginStep{Manifest: encodedManifest, PlanId: b.computePlanID(), PartitionCount: uint32(len(b.partitions))}
 		if b.getRequiredArchive() != nil && b.RehearsedArchive == nil {
 			step.ArchiveVersion = b.ArchiveVersion
 		}
@@ -304,10 +307,10 @@ func (b *cutBuilder) describeCut(ctx context.Context) (*Cut, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cut.Gateways, err = readCurrentGateways(b.Manifest, b.partitions, b.ArchiveKeyFile); err != nil {
+	if cut.Gateways, err = readCurrentGateways(b.Manifest, b.listServingPartitions(), b.ArchiveKeyFile); err != nil {
 		return nil, err
 	}
-	cut.RequestTimeout = findLongestRequestTimeout(cut.Gateways, b.Manifest.Cluster, b.partitions)
+	cut.RequestTimeout = findLongestRequestTimeout(cut.Gateways, b.Manifest.Cluster, b.listServingPartitions())
 	if cut.Restore.HoldCauses, err = b.listHoldCauses(ctx, cut.Gateways); err != nil {
 		return nil, err
 	}

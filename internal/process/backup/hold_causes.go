@@ -17,7 +17,7 @@ import (
 
 // listHoldCauses requires that no partition can advance, and that each still has its next entry.
 func (b *cutBuilder) listHoldCauses(ctx context.Context, gateways []config.Gateway) (causes []config.HoldCause, _ error) {
-	cluster, partitions := b.Manifest.Cluster, b.partitions
+	cluster, partitions := b.Manifest.Cluster, b.listServingPartitions()
 	inheritCauses := func(restoreTime int64, earlierCauses []config.HoldCause) {
 		isOfLaterCluster := func(state *wire.MatchingState) bool {
 			_, releasedTime := config.SplitClusterID(state.GetReleasedClusterId())
@@ -40,9 +40,11 @@ func (b *cutBuilder) listHoldCauses(ctx context.Context, gateways []config.Gatew
 	} else {
 		inheritCauses(last.Time, last.HoldCauses)
 	}
-	causesByPartition := make([][]config.HoldCause, len(partitions))
+	causesByPartition := make([][]config.HoldCause, len(b.partitions))
 	err := b.forEachPartition(ctx, func(p *restoredPartition) (err error) {
-		causesByPartition[p.Partition], err = b.listPartitionCauses(ctx, p, gateways, hasArchive)
+		if !p.isSpare() {
+			causesByPartition[p.Partition], err = b.listPartitionCauses(ctx, p, gateways, hasArchive)
+		}
 		return err
 	})
 	causes = append(causes, slices.Concat(causesByPartition...)...)

@@ -32,6 +32,9 @@ func (p *restoredPartition) selectLineage(ctx context.Context, options *CutOptio
 	}
 	p.lineage = lineage
 	if snapshot.FirstEpoch != 0 && snapshot.FirstEpoch != lineage.Epochs[0].Id {
+		if int(p.Partition) >= lineage.Placement.RootPartitionCount {
+			return fmt.Errorf("a restore has ended before the partition was added; %w", ErrDiscardedBackup)
+		}
 		return fmt.Errorf("%w: its first epoch is %d, expected %d", ledger.ErrForeign, lineage.Epochs[0].Id, snapshot.FirstEpoch)
 	}
 	epochID := snapshot.Epoch
@@ -39,7 +42,7 @@ func (p *restoredPartition) selectLineage(ctx context.Context, options *CutOptio
 	for _, entry := range p.Recorded {
 		lastEpochID = max(lastEpochID, entry.Epoch.GetId())
 	}
-	if !p.wasKept(epochID, p.manifest.Snapshot.Index) {
+	if epochID != 0 && !p.wasKept(epochID, p.manifest.Snapshot.Index) { // An empty state precedes every history.
 		return fmt.Errorf("the last restore ended before index %d of epoch %d; %w",
 			p.manifest.Snapshot.Index, epochID, ErrDiscardedBackup)
 	}
@@ -66,7 +69,7 @@ func (p *restoredPartition) selectLineage(ctx context.Context, options *CutOptio
 		p.LastBackupIndex = p.Recorded[index].Position.Index - 1
 	}
 	if p.ArchiveEpoch = lineage.GetEpochID(); options.RehearsedArchive != nil {
-		p.ArchiveEndIndex = findLastObservedIndex(options.RehearsedArchive.EpochEnds[p.Partition], lineage.Epochs[len(lineage.Epochs)-1]) + 1
+		p.ArchiveEndIndex = findLastObservedIndex(options.RehearsedArchive.GetEpochEnds(p.Partition), lineage.Epochs[len(lineage.Epochs)-1]) + 1
 	}
 	return nil
 }

@@ -77,7 +77,7 @@ type Manifest struct {
 // GetCutTime returns the time before which every acknowledged command is in the backup.
 func (m *Manifest) GetCutTime() time.Time { return convertTime(m.CutUnixNanos) }
 
-// GetGroup returns nil if the cluster has no such group.
+// GetGroup returns nil if the backup has no such group.
 func (m *Manifest) GetGroup(id group.ID) *backuppb.GroupManifest {
 	switch {
 	case id == group.ControlID:
@@ -88,7 +88,7 @@ func (m *Manifest) GetGroup(id group.ID) *backuppb.GroupManifest {
 	return nil
 }
 
-// ListPartitions returns the IDs of all partitions.
+// ListPartitions returns the IDs of all partitions of the backup.
 func (m *Manifest) ListPartitions() (ids []group.ID) {
 	for _, described := range m.Groups[1:] {
 		ids = append(ids, group.ID(described.Group))
@@ -244,8 +244,8 @@ func ParseManifest(encoded []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("cluster_config: %w", err)
 	}
 	partitionCount := manifest.Cluster.Placement.GetPartitionCount()
-	if partitionCount < 1 || len(manifest.Groups)-1 != partitionCount {
-		return nil, fmt.Errorf("it lists %d groups, expected the control group and %d partitions", len(manifest.Groups), partitionCount)
+	if partitionCount < 1 || manifest.CountPartitions() < partitionCount {
+		return nil, fmt.Errorf("it lists %d groups, expected the control group and at least %d partitions", len(manifest.Groups), partitionCount)
 	}
 	for index, described := range manifest.Groups {
 		expectedID := group.ControlID

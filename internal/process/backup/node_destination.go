@@ -78,8 +78,8 @@ func (d *nodeDestination) prepareManifest(ctx context.Context) error {
 	if err != nil || d.lastChain == nil {
 		return d.FailedNodes.recordResult(ctx, d.writerNode, err)
 	}
-	for index, g := range d.groups {
-		g.lastSnapshot = d.lastChain.Snapshots[index]
+	for index := range min(len(d.groups), len(d.lastChain.Snapshots)) {
+		d.groups[index].lastSnapshot = d.lastChain.Snapshots[index]
 	}
 	chainAge := time.Duration(d.manifest.CutUnixNanos - d.lastChain.FirstCutUnixNanos)
 	names := d.lastChain.BackupNames
@@ -101,7 +101,7 @@ func (d *nodeDestination) mayChainBeOutdated(ctx context.Context) (bool, error) 
 	var hasNewEpoch atomic.Bool
 	err := runForEach(ctx, d.Concurrency, d.groups, func(ctx context.Context, g *groupExport) error {
 		position, err := d.fetchCommitPosition(ctx, g)
-		if recovery.GetEpochID(position.GetTerm()) != recovery.GetEpochID(g.lastSnapshot.Term) {
+		if g.lastSnapshot != nil && recovery.GetEpochID(position.GetTerm()) != recovery.GetEpochID(g.lastSnapshot.Term) {
 			hasNewEpoch.Store(true)
 		}
 		return describeGroupError(group.ID(g.Group), err)
@@ -153,8 +153,7 @@ func (d *nodeDestination) findLastChain(ctx context.Context) (isBackupRunning bo
 // canContinue is false for a chain that a wrong clock has dated after this backup.
 func (d *nodeDestination) canContinue(chain *backuppb.Chain) bool {
 	names := chain.GetBackupNames()
-	return len(names) > 0 && names[len(names)-1] < d.manifest.Name && len(chain.Snapshots) == len(d.groups) &&
-		chain.ClusterId == d.clusterID && chain.LocationUrl == d.schedule.URL
+	return len(names) > 0 && names[len(names)-1] < d.manifest.Name && chain.ClusterId == d.clusterID && chain.LocationUrl == d.schedule.URL
 }
 
 // checkLocation reports whether the location has every backup of the last chain, as far as the nodes may know.

@@ -85,7 +85,7 @@ func ReadRecordedEntries(ctx context.Context, store ObjectStore, manifest *Manif
 
 // readEntries is ReadRecordedEntries. It first passes each entry, last first, to trimEntry, which may change it.
 func readEntries(ctx context.Context, store ObjectStore, manifest *Manifest, id group.ID, trimEntry func(partReference, *backuppb.Entry)) ([]*backuppb.Entry, error) {
-	described := manifest.GetGroup(id)
+	described := manifest.GetStart(id)
 	var entries []*backuppb.Entry
 	for index := len(described.PartHashes) - 1; index >= 0 && described.Snapshot.Index+uint64(len(entries)) < described.End.Index; index-- {
 		reference := partReference{manifest.Name, described, index}

@@ -33,7 +33,7 @@ type Report struct {
 	Backup        string `json:"backup"`
 	// BackupTime is also the age of the control group's state.
 	BackupTime time.Time `json:"backup_time"`
-	// LostAfter is the earliest LostAfter of the partitions.
+	// LostAfter is the earliest LostAfter of the partitions, except the spares.
 	LostAfter  time.Time          `json:"lost_after"`
 	Partitions []*PartitionReport `json:"partitions"`
 	// HoldCauses is empty if the restored history has every intent that a gateway has received.
@@ -99,7 +99,7 @@ func (b *cutBuilder) buildReport(ctx context.Context) (*Report, error) {
 		added.DiscardedIsIncomplete = p.lineage == nil || p.isArchiveUnreadable
 		added.addKeptEpochs(p.machine.GetLineage().ListEpochs())
 		decidedIDs[index], undecidedIDs[index] = p.machine.ListPendingCommandIDs(machines)
-		if report.LostAfter.IsZero() || added.LostAfter.Before(report.LostAfter) {
+		if !p.isSpare() && (report.LostAfter.IsZero() || added.LostAfter.Before(report.LostAfter)) {
 			report.LostAfter = added.LostAfter
 		}
 		report.Partitions = append(report.Partitions, added)

@@ -50,6 +50,25 @@ func (a *Archive) CountPartitions(ctx context.Context) (partitionCount int, _ er
 	return partitionCount, err
 }
 
+// ListBegunPartitions returns the partitions of the root table, and then each added one that has a lineage.
+func (a *Archive) ListBegunPartitions(ctx context.Context) (partitions []group.ID, _ error) {
+	first, err := a.ReadLineage(ctx, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	partitionCount, err := a.CountPartitions(ctx)
+	for partition := 0; partition < max(partitionCount, first.Placement.RootPartitionCount) && err == nil; partition++ {
+		var epochIDs []uint64
+		if partition >= first.Placement.RootPartitionCount {
+			if epochIDs, err = a.listNumbers(ctx, getLineagePrefix(group.ID(partition)), ""); len(epochIDs) == 0 {
+				continue
+			}
+		}
+		partitions = append(partitions, group.ID(partition))
+	}
+	return partitions, err
+}
+
 // readAnyLineage returns the newest lineage of the first partition that has one, or ErrEmpty.
 func (a *Archive) readAnyLineage(ctx context.Context) (*Lineage, error) {
 	partitions, err := a.listPartitions(ctx)
@@ -109,9 +128,20 @@ func (a *Archive) CheckComplete(ctx context.Context, requiredEnds map[group.ID]R
 	if err != nil {
 		return err
 	}
-	return a.checkPartitions(ctx, first.Placement.GetPartitionCount(), func(partition group.ID) error {
+	partitionCount, err := a.CountPartitions(ctx)
+	if err != nil {
+		return err
+	}
+	rootCount := first.Placement.RootPartitionCount
+	for partition := range requiredEnds {
+		partitionCount = max(partitionCount, int(partition)+1)
+	}
+	return a.checkPartitions(ctx, max(partitionCount, rootCount), func(partition group.ID) error {
 		reader := &entryReader{archive: a, partition: partition}
 		lineage, err := a.ReadLineage(ctx, partition, 0)
+		if errors.Is(err, ErrEmpty) && int(partition) >= rootCount && requiredEnds[partition].Index == 0 {
+			return nil // Its addition may be unfinished.
+		}
 		if err == nil {
 			err = lineage.CheckEpoch(requiredEnds[partition])
 		}

@@ -21,10 +21,18 @@ var ErrStaleRestore = errors.New("the restore is stale; delete its files, and ru
 
 // Observation is what decides a restore's cut. It consists of names only.
 type Observation struct {
-	// EpochEnds is indexed by partition.
+	// EpochEnds is indexed by partition, and includes those that were added to the cluster.
 	EpochEnds [][]EpochEnd `json:"epoch_ends"`
 	// ServedClusterIDs are the restored clusters with a serving record.
 	ServedClusterIDs []string `json:"served_cluster_ids"`
+}
+
+// GetEpochEnds returns none for a partition beyond EpochEnds.
+func (o *Observation) GetEpochEnds(partition group.ID) []EpochEnd {
+	if int(partition) >= len(o.EpochEnds) {
+		return nil
+	}
+	return o.EpochEnds[partition]
 }
 
 // EpochEnd says how far the segments of an epoch reach.
@@ -35,11 +43,14 @@ type EpochEnd struct {
 
 // ReadObservation must precede a restore's other reads, so that the cut covers all that it names.
 func (a *Archive) ReadObservation(ctx context.Context, cluster *config.Cluster) (*Observation, error) {
-	observation := &Observation{EpochEnds: make([][]EpochEnd, cluster.Placement.GetPartitionCount())}
-	err := a.checkPartitions(ctx, len(observation.EpochEnds), func(partition group.ID) (err error) {
-		observation.EpochEnds[partition], err = a.listEpochEnds(ctx, partition)
-		return err
-	})
+	partitionCount, err := a.CountPartitions(ctx)
+	observation := &Observation{EpochEnds: make([][]EpochEnd, max(partitionCount, cluster.GetTotalPartitionCount()))}
+	if err == nil {
+		err = a.checkPartitions(ctx, len(observation.EpochEnds), func(partition group.ID) (err error) {
+			observation.EpochEnds[partition], err = a.listEpochEnds(ctx, partition)
+			return err
+		})
+	}
 	if err == nil {
 		observation.ServedClusterIDs, err = a.listServedClusters(ctx, cluster.ID)
 	}
@@ -129,7 +140,7 @@ func (a *Archive) VerifyRestore(ctx context.Context, cluster *config.Cluster, ex
 				actual.ServedClusterIDs, expected.ServedClusterIDs, ErrStaleRestore)
 		}
 		for partition, ends := range actual.EpochEnds {
-			if partition >= len(expected.EpochEnds) || !slices.Equal(ends, expected.EpochEnds[partition]) {
+			if !slices.Equal(ends, expected.GetEpochEnds(group.ID(partition))) {
 				return fmt.Errorf("the segments of partition %d have changed since the restore read them: %w", partition, ErrStaleRestore)
 			}
 		}

@@ -127,15 +127,7 @@ func listPartitions(ctx context.Context, options Options) ([]group.ID, error) {
 	if len(options.Partitions) > 0 {
 		return options.Partitions, nil
 	}
-	lineage, err := options.Archive.ReadLineage(ctx, 0, 0)
-	if err != nil {
-		return nil, err
-	}
-	partitions := make([]group.ID, lineage.Placement.GetPartitionCount())
-	for index := range partitions {
-		partitions[index] = group.ID(index)
-	}
-	return partitions, nil
+	return options.Archive.ListBegunPartitions(ctx)
 }
 
 func (r *replayer) replayInScratchState(ctx context.Context, partition group.ID) Report {

@@ -23,6 +23,8 @@ var ErrUnsuitableBackup = errors.New("the replay cannot begin there")
 // Backup is a state at which a replay may begin.
 type Backup struct {
 	Name string
+	// PartitionCount excludes the partitions that were added later. Their replay begins at their first entry.
+	PartitionCount int
 	// LoadPartition verifies a partition's rows, replaces an offline state with them, and returns their log index.
 	LoadPartition func(ctx context.Context, partition group.ID, state *storage.State) (logIndex uint64, _ error)
 }
@@ -35,6 +37,11 @@ func (r *replayer) openStart(ctx context.Context, state *storage.State, lineage 
 	}
 	var failure error
 	for _, backup := range r.Backups {
+		if int(report.Partition) >= backup.PartitionCount {
+			// An unsuitable backup may have been loaded.
+			state.Wipe(nil)
+			return core.Open(config, 0)
+		}
 		var machine *core.Machine
 		logIndex, err := backup.LoadPartition(ctx, report.Partition, state)
 		if err == nil {

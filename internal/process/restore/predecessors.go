@@ -48,6 +48,9 @@ func checkArchiveIsCurrent(ctx context.Context, archive *ledger.Archive, options
 	nodeURLs := slices.Sorted(maps.Keys(clusterIDByURL))
 	answers, err := fetchAllArchivedEnds(ctx, nodeURLs, keys)
 	partitionCount := options.Cut.Manifest.Cluster.Placement.GetPartitionCount()
+	for _, ends := range answers {
+		partitionCount = max(partitionCount, len(ends))
+	}
 	for partition := 0; partition < partitionCount && len(nodeURLs) > 0 && err == nil; partition++ {
 		err = checkPartitionIsCurrent(ctx, archive, group.ID(partition), answers)
 	}

@@ -203,7 +203,8 @@ func (r *restoration) restoreCluster(ctx context.Context) error {
 	r.fence.Observation, r.observationErr = r.archive.ReadObservation(ctx, r.Cluster.Original)
 	r.Cut.Store, r.Cut.Archive, r.Cut.NoRollForward, r.Cut.NewArchive = r.Backups, r.archive, !r.RollForward, r.NewArchive
 	r.Cut.ArchiveVersion, r.listTime = computeArchiveVersion(r.fence.Observation), time.Now()
-	r.Cut.ArchiveKeyFile = r.Archive.KeyFile
+	r.Cut.ArchiveKeyFile, r.Cut.PartitionCount = r.Archive.KeyFile, len(r.fence.Observation.EpochEnds)
+	r.Cluster.AddedPartitionCount = len(r.Cut.ListPartitions()) - r.Cluster.PartitionCount
 	if r.DryRun && r.observationErr == nil {
 		r.Cut.RehearsedArchive = r.fence.Observation
 	}

@@ -40,7 +40,7 @@ func buildCutInScratch(ctx context.Context, options backup.CutOptions) (*backup.
 		Store: options.Scratch, Backups: options.Store, Archive: options.Archive, Loader: options.Loader, LoadConcurrency: runtime.GOMAXPROCS(0),
 	})
 	defer local.Close()
-	options.Targets = []*backup.Target{{Worker: local, Groups: options.Manifest.ListPartitions()}}
+	options.Targets = []*backup.Target{{Worker: local, Groups: options.ListPartitions()}}
 	return backup.BuildCut(ctx, options)
 }
 

@@ -115,7 +115,7 @@ func (n *nemesis) createLaterBackup(stored *storedBackup) *backup.Manifest {
 // verifyPruneAfterRestore writes no record of the restore, so only the archive shows whether later replaces stored.
 func (n *nemesis) verifyPruneAfterRestore(stored *storedBackup, later *backup.Manifest) {
 	isDiscarded := slices.ContainsFunc(stored.report.Partitions, func(kept *backup.PartitionReport) bool {
-		return later.GetGroup(group.ID(kept.Partition)).End.Index > kept.LogIndex
+		return later.GetGroup(group.ID(kept.Partition)).GetEnd().GetIndex() > kept.LogIndex
 	})
 	deletedNames := n.pruneBackups(later.GetCutTime().Add(time.Second))
 	n.require(!isDiscarded || !slices.Contains(deletedNames, stored.manifest.Name),

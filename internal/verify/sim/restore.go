@@ -208,7 +208,7 @@ func (o *operator) installCut(prepared *preparedRestore) {
 		m.installDisk(simdisk.New(o.Scheduler))
 		m.backups, m.damage, m.isCorrupt = nil, damageNone, false
 		o.useOfflineStore(m.disk, func(nodeStore *storage.Store) {
-			err := prepared.cut.Install(context.Background(), nodeStore, o.cluster.ListHostedGroups(m.id))
+			err := prepared.cut.Install(context.Background(), nodeStore, prepared.layout.ListHostedGroups(m.id))
 			o.require(err == nil, "restore node %s: %v", m.id, err)
 		})
 		m.disk.LosePower()
@@ -220,7 +220,9 @@ func (o *operator) installCut(prepared *preparedRestore) {
 // foundSuccessor gives the restored cluster its own ID and keys, and makes its cut final in the archive.
 // Package daemon does the latter only after the cold starts.
 func (o *operator) foundSuccessor(cut *backup.Cut, clusterID string) {
-	ctx, successor := context.Background(), *o.cluster
+	ctx, successor := context.Background(), *addPartitionsToConfig(o.cluster, len(cut.Report.Partitions))
+	// The memberships that the authority has signed name the old nodes' keys.
+	o.spares.lists = nil
 	successor.ID = clusterID
 	successor.ProtocolVersion, successor.Gateways = version.Supported.Newest, slices.Clone(successor.Gateways)
 	for _, m := range o.machines {

@@ -30,10 +30,12 @@ const (
 
 // preparedRestore is the result of `quorate backup restore`.
 type preparedRestore struct {
-	options      backup.CutOptions
-	cut          *backup.Cut
-	scratch      *storage.Store
-	observation  *ledger.Observation
+	options     backup.CutOptions
+	cut         *backup.Cut
+	scratch     *storage.Store
+	observation *ledger.Observation
+	// layout has the groups of the restored cluster.
+	layout       *config.Cluster
 	rollsForward bool
 	isLatestCut  bool
 	// clusterID is set by fencePredecessors.
@@ -52,10 +54,11 @@ func (s *simulation) prepareRestore(stored *storedBackup, options backup.CutOpti
 	prepared.observation, err = archive.ReadObservation(ctx, s.cluster)
 	s.require(err == nil, "list the archive: %v", err)
 	options.Store, options.Manifest, options.Archive = stored.store, stored.manifest, archive
-	options.Scratch, options.Loader = prepared.scratch, s.module
+	options.Scratch, options.Loader, options.PartitionCount = prepared.scratch, s.module, len(prepared.observation.EpochEnds)
+	prepared.layout = addPartitionsToConfig(s.cluster, len(options.ListPartitions()))
 	local := worker.New(worker.Config{Store: prepared.scratch, Backups: stored.store, Archive: archive, Loader: s.module})
 	defer local.Close()
-	options.Targets = []*backup.Target{{Worker: local, Groups: stored.manifest.ListPartitions()}}
+	options.Targets = []*backup.Target{{Worker: local, Groups: options.ListPartitions()}}
 	prepared.options = options
 	prepared.cut, err = backup.BuildCut(ctx, options)
 	return prepared, err

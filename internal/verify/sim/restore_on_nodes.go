@@ -115,7 +115,7 @@ func (s *simulation) verifyRestoreOnNodes(prepared *preparedRestore) {
 		added := &restoredNode{disk: simdisk.New(r.scheduler), beforeStep: r.interruptStep}
 		r.startWorker(added)
 		r.nodes = append(r.nodes, added)
-		r.options.Targets = append(r.options.Targets, &backup.Target{Name: m.id.String(), Worker: added, Groups: s.cluster.ListHostedGroups(m.id)})
+		r.options.Targets = append(r.options.Targets, &backup.Target{Name: m.id.String(), Worker: added, Groups: prepared.layout.ListHostedGroups(m.id)})
 	}
 	for attemptCount := 0; ; attemptCount++ {
 		if r.interruptedStep = nil; attemptCount < maxInterruptionCount {
@@ -140,7 +140,7 @@ func (r *nodeRestore) compareCuts(actual *backup.Cut, prepared *preparedRestore)
 	r.require(reflect.DeepEqual(actual.Report, prepared.cut.Report) && reflect.DeepEqual(actual.Gateways, prepared.cut.Gateways),
 		"the restore on the nodes reports %+v, expected %+v", actual.Report, prepared.cut.Report)
 	_, expectedStore := r.openStore(simdisk.New(r.scheduler))
-	err := prepared.cut.Install(context.Background(), expectedStore, append(r.options.Manifest.ListPartitions(), group.ControlID))
+	err := prepared.cut.Install(context.Background(), expectedStore, append(r.options.ListPartitions(), group.ControlID))
 	r.require(err == nil, "copy the cut: %v", err)
 	for index, n := range r.nodes {
 		r.startWorker(n)

@@ -46,8 +46,7 @@ func GetMode(seed uint64) Mode {
 	if isCombinedSeed(seed) {
 		return getCombination(seed).mode
 	}
-	// A restore does not continue spares.
-	if seed >= firstRestoreSeed && seed%restoreSeedInterval == 0 && !isSpareSeed(seed) {
+	if seed >= firstRestoreSeed && seed%restoreSeedInterval == 0 {
 		return ModeRestore
 	}
 	// An uneven rollback can leave a spare without any replica, for which only a restore helps.

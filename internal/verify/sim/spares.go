@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/group"
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/audit"
+	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/protocol/node"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
@@ -91,6 +92,16 @@ func (w *spareWorkload) sendAddition(list *wire.SpareList) {
 			w.acknowledgedCount, w.acknowledgementTime = int(last.Partition)+1, w.GetElapsed()
 		}
 	})
+}
+
+// addPartitionsToConfig returns a copy of cluster with partitionCount partitions, as a restore configures them.
+func addPartitionsToConfig(cluster *config.Cluster, partitionCount int) *config.Cluster {
+	grown, rootCount := *cluster, cluster.Placement.RootPartitionCount
+	grown.AddedPartitionCount, grown.PartitionReplicas = partitionCount-rootCount, nil
+	for partition := range partitionCount {
+		grown.PartitionReplicas = append(grown.PartitionReplicas, cluster.PartitionReplicas[partition%rootCount])
+	}
+	return &grown
 }
 
 // CountPartitions implements checkpoint.ArchiveClient.

@@ -219,6 +219,8 @@ type BeginStep struct {
 	Groups []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// If set, the worker's archive must have this version.
 	ArchiveVersion []byte `protobuf:"bytes,4,opt,name=archive_version,json=archiveVersion,proto3" json:"archive_version,omitempty"`
+	// That of the restored cluster, which can exceed the manifest's.
+	PartitionCount uint32 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -279,6 +281,13 @@ func (x *BeginStep) GetArchiveVersion() []byte {
 		return x.ArchiveVersion
 	}
 	return nil
+}
+
+func (x *BeginStep) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
 }
 
 // LoadStep loads the group's next parts.
@@ -1532,12 +1541,13 @@ const file_internal_process_backup_backuppb_restore_proto_rawDesc = "" +
 	"\x04read\x18\a \x01(\v2\x1b.quorate.backup.v1.ReadStepH\x00R\x04read\x12:\n" +
 	"\ainstall\x18\b \x01(\v2\x1e.quorate.backup.v1.InstallStepH\x00R\ainstall\x127\n" +
 	"\x06finish\x18\t \x01(\v2\x1d.quorate.backup.v1.FinishStepH\x00R\x06finishB\x06\n" +
-	"\x04step\"\x81\x01\n" +
+	"\x04step\"\xaa\x01\n" +
 	"\tBeginStep\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x17\n" +
 	"\aplan_id\x18\x02 \x01(\fR\x06planId\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12'\n" +
-	"\x0farchive_version\x18\x04 \x01(\fR\x0earchiveVersion\"\n" +
+	"\x0farchive_version\x18\x04 \x01(\fR\x0earchiveVersion\x12'\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\"\n" +
 	"\n" +
 	"\bLoadStep\"\xc2\x02\n" +
 	"\aHistory\x12*\n" +

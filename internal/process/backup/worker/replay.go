@@ -124,7 +124,7 @@ func describeChannel(machine *core.Machine, peer group.ID) *backuppb.ChannelProg
 }
 
 func (a *attempt) describeAllChannels(machine *core.Machine) (channels []*backuppb.ChannelProgress) {
-	for peer := range group.ID(a.manifest.Cluster.Placement.GetPartitionCount()) {
+	for peer := range group.ID(a.partitionCount) {
 		if channel := describeChannel(machine, peer); channel.Sent > 0 || channel.Received > 0 {
 			channels = append(channels, channel)
 		}
@@ -185,7 +185,7 @@ func (r *replay) executeNext() *backuppb.TracedEntry {
 		r.isStopped, r.isAtEnd = true, entry == nil
 		return nil
 	}
-	dependencies := causality.ListDependencies(r.machine, r.attempt.manifest.Cluster.Placement.GetPartitionCount(), &entry.Decoded)
+	dependencies := causality.ListDependencies(r.machine, r.attempt.partitionCount, &entry.Decoded)
 	changedPeers, err := r.applyEntry(entry)
 	if err != nil {
 		r.isStopped, r.failure, r.failedIndex = true, err, entry.Index

@@ -95,6 +95,11 @@ func (r *replica) loadPart(a *attempt) (*backuppb.WorkerResponse, error) {
 			return &backuppb.WorkerResponse{LoadedByteCount: a.chain.CountBytes(r.id), Snapshot: record.Snapshot}, nil
 		case len(encoded) > 0:
 			return nil, errors.New("the store belongs to a restore with another cut")
+		case a.manifest.GetGroup(r.id) == nil:
+			start := a.manifest.GetStart(r.id).Snapshot
+			r.state.FinishEntry(storage.Position{Index: start.Index, Term: start.Term})
+			err = r.recordLoad(a)
+			return &backuppb.WorkerResponse{Snapshot: r.record.GetSnapshot()}, err
 		}
 		r.loader = backup.NewGroupLoader(a.Backups, a.chain, r.id, r.state)
 	}
@@ -114,8 +119,10 @@ func (r *replica) recordLoad(a *attempt) error {
 	if err != nil {
 		return err
 	}
-	if err := checkRoot(machine, a.manifest.GetGroup(r.id).Snapshot); err != nil {
-		return err
+	if described := a.manifest.GetGroup(r.id); described != nil {
+		if err := checkRoot(machine, described.Snapshot); err != nil {
+			return err
+		}
 	}
 	status := machine.GetStatus()
 	snapshot := &backuppb.LoadedSnapshot{Epoch: status.Epoch, ArchivedIndex: status.ArchivedIndex, LogUnixNanos: status.LogUnixNanos}

@@ -54,6 +54,8 @@ type attempt struct {
 	chain    backup.Chain
 	manifest *backup.Manifest
 	planID   []byte
+	// partitionCount includes the partitions that the backup lacks.
+	partitionCount int
 	// replicas is in the order of the request.
 	replicas    []*replica
 	replicaByID map[group.ID]*replica
@@ -105,6 +107,7 @@ func (w *Worker) beginAttempt(ctx context.Context, step *backuppb.BeginStep) err
 		return errors.New("plan_id is empty")
 	}
 	begun := &attempt{Config: w.config, manifest: manifest, planID: bytes.Clone(step.PlanId), replicaByID: map[group.ID]*replica{}}
+	begun.partitionCount = max(int(step.PartitionCount), manifest.CountPartitions())
 	if begun.chain, err = backup.ReadChain(ctx, w.config.Backups, manifest); err != nil {
 		return err
 	}
@@ -114,8 +117,8 @@ func (w *Worker) beginAttempt(ctx context.Context, step *backuppb.BeginStep) err
 	}
 	for _, number := range step.Groups {
 		id := group.ID(number)
-		if manifest.GetGroup(id) == nil {
-			return fmt.Errorf("backup %s has no group %d", manifest.Name, number)
+		if number != uint32(group.ControlID) && int(number) >= begun.partitionCount {
+			return fmt.Errorf("group is %d, expected the control group or one of %d partitions", number, begun.partitionCount)
 		}
 		added := &replica{id: id, state: w.config.Store.OpenOfflineState(id)}
 		begun.replicas, begun.replicaByID[id] = append(begun.replicas, added), added
