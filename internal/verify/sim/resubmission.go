@@ -47,17 +47,20 @@ func (w *workload) isLostByLastRollback(c *claim) bool {
 		(c.startTime > last.lastBackupTime || c.discardTime != 0)
 }
 
+// releaseHolds reads every partition in each round, as the command line does: only one may show that a statement is needed.
 func (o *operator) releaseHolds() {
-	for partition := range o.cluster.Placement.GetPartitionCount() {
-		o.waitUntil("the end of the payment hold", func() bool {
-			return !slices.ContainsFunc(o.getPartitionStatus(partition).Outboxes, func(outbox *wire.OutboxState) bool {
+	o.waitUntil("the end of the payment hold", func() bool {
+		isHeld := false
+		for partition := range o.cluster.Placement.GetPartitionCount() {
+			for _, outbox := range o.getPartitionStatus(partition).Outboxes {
 				if outbox.Hold != nil {
+					isHeld = true
 					o.operateHold(outbox.Hold)
 				}
-				return outbox.Hold != nil
-			})
-		})
-	}
+			}
+		}
+		return !isHeld
+	})
 }
 
 // endReconciliation tries once, since protocol 2 refuses it during a backlog.
