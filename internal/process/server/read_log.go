@@ -57,11 +57,16 @@ func (s *Server) recordRead(r *http.Request, kind string, read *readlog.Read) *p
 // describeQuery takes a response with CODE_OK. It sets all of read but its reader and its entities.
 func (s *Server) describeQuery(read *readlog.Read, query *wire.Query, response *wire.Response) {
 	read.Source.Module, read.Source.Handler = query.Module, query.Handler
-	if response.Rejection != nil {
+	var handler *schema.Handler
+	if version := s.backend.GetCatalog().GetVersion(response.CodeHash); version != nil {
+		handler = version.GetHandler(query.Handler)
+	}
+	switch {
+	case response.Rejection != nil:
 		read.Detail = "rejected" // Its code and its message are the module's text.
-	} else if version := s.backend.GetCatalog().GetVersion(response.CodeHash); version != nil && version.GetHandler(query.Handler) != nil {
-		read.RowCount = max(schema.CountListedObjects(version.GetHandler(query.Handler).Result, response.Result), 1)
-	} else {
+	case handler != nil:
+		read.RowCount = max(schema.CountListedObjects(handler.Result, response.Result), 1)
+	default:
 		read.RowCount, read.Detail = 1, "the node's catalog lacked the version, so the rows of a list are not counted"
 	}
 }
