@@ -26,6 +26,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [deployment-cost](deployment-cost.md): The cost of a deployment
 - [claim-pricing](claim-pricing.md): Pricing claims by their service date
 - [jobs](jobs.md): Visiting each row once, at a rate, through restores and moves in an index
+- [read-log](read-log.md): Recording who has read what, outside the replicated state
 - [jobs-review](jobs-review.md): An independent test of jobs
 - [secondary-indexes](secondary-indexes.md): Declared keys, entries beside their rows, and pages merged from all partitions
 - [row-expiry](row-expiry.md): Deleting old rows and effect keys without paying twice

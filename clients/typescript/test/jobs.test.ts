@@ -23,7 +23,7 @@ test("a job is listed, paused and cancelled, and its failed rows are read", asyn
   await client.submit("billing", "start_job", { name: key.name, job_id: key.id, tenant: "" });
   await waitUntil("the visit has failed", async () => (await listJobs())[0]?.run?.retrying_count === 1);
   const { failures } = await client.listJobFailures(key);
-  assert.deepEqual(failures, [{ entity: "billing_account:A", key: "c0", code: "handler_error", message: "the charge is not valid yet", is_retrying: true }]);
+  assert.deepEqual(failures, [{ entity: "billing_account:A", key: "c0", code: "handler_error", message: "the charge is not valid yet", is_retrying: true, run_id: key.id }]);
 
   await client.operateJob(key, "pause");
   await waitUntil("the job is paused", async () => (await client.getJob(key)).state === "paused");
