@@ -42,6 +42,8 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 ## Transactions and reads
 
 - [placement-unit](placement-unit.md): The set of entities that no split separates, and the IDs of stripes
+- [spare-partitions](spare-partitions.md): Founding a group once in a running cluster
+- [channel-positions](channel-positions.md): Logging only the positions that a batch advances
 - [commit-protocol](commit-protocol.md): The protocol of cross-partition commits
 - [commit-comparison](commit-comparison.md): Linear commit against timestamp order
 - [decider-receipt](decider-receipt.md): The decider's leaf is the receipt

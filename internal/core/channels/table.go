@@ -319,6 +319,9 @@ func (t *Table) CoversPosition(position session.Position) bool {
 	return t.positions.CoversPosition(position)
 }
 
+// OmitKnownPositions returns what the log needs of a batch's positions, in any entry after the last applied one.
+func (t *Table) OmitKnownPositions(encoded []byte) []byte { return t.positions.OmitKnown(encoded) }
+
 // mergePositions makes every later session token of this partition cover the sender's half of its transactions.
 func (t *Table) mergePositions(encoded []byte) {
 	hasPositions, err := t.positions.MergeToken(encoded)

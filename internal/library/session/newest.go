@@ -49,6 +49,32 @@ func (n *NewestPositions) MergeToken(token []byte) (bool, error) {
 	return true, nil
 }
 
+// OmitKnown returns a token with the positions of token that MergeToken would adopt, or nil if there is none.
+// Merging it has the same result, now and after any other merge. A malformed token is returned as it is.
+func (n *NewestPositions) OmitKnown(token []byte) []byte {
+	buffers := mergeBufferPool.Get().(*mergeBuffers)
+	defer mergeBufferPool.Put(buffers)
+	decoded, err := DecodeInto(buffers.decoded, token)
+	if err != nil {
+		return token
+	}
+	buffers.decoded = decoded
+	advances, known := decoded[:0], n.vector
+	for _, position := range decoded {
+		for len(known) > 0 && known[0].Partition < position.Partition {
+			known = known[1:]
+		}
+		if len(known) == 0 || known[0].Partition > position.Partition ||
+			known[0].Epoch < position.Epoch || known[0].Epoch == position.Epoch && known[0].Index < position.Index {
+			advances = append(advances, position)
+		}
+	}
+	if len(advances) == 0 {
+		return nil
+	}
+	return advances.Encode()
+}
+
 // HasEpochBefore reports whether the position of partition is in an epoch before epoch.
 func (n *NewestPositions) HasEpochBefore(partition group.ID, epoch uint64) bool {
 	positions := n.vector.GetPositions(partition)

@@ -2,6 +2,7 @@ package session_test
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,4 +83,32 @@ func TestDecodeReversesEncode(t *testing.T) {
 	decoded, err := session.Decode(vector.Encode())
 	require.NoError(t, err)
 	require.Equal(t, vector, decoded)
+}
+
+func TestOmitKnownLeavesTheMergeUnchanged(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	drawToken := func() []byte {
+		var vector session.Vector
+		for partition := range group.ID(6) {
+			if random.IntN(3) > 0 {
+				vector = append(vector, session.Position{Partition: partition, Epoch: random.Uint64N(3), Index: random.Uint64N(3)})
+			}
+		}
+		return vector.Encode()
+	}
+	for range 2000 {
+		known, intervening, token := drawToken(), drawToken(), drawToken()
+		merge := func(tokens ...[]byte) *session.NewestPositions {
+			positions := &session.NewestPositions{}
+			for _, merged := range tokens {
+				_, err := positions.MergeToken(merged)
+				require.NoError(t, err)
+			}
+			return positions
+		}
+		reduced := merge(known).OmitKnown(token)
+		require.Equal(t, merge(known, intervening, token).GetToken(), merge(known, intervening, reduced).GetToken())
+		require.Nil(t, merge(known, reduced).OmitKnown(token))
+	}
+	require.Equal(t, []byte{9}, new(session.NewestPositions).OmitKnown([]byte{9}))
 }

@@ -250,6 +250,7 @@ func (l *leader) proposeEntry() bool {
 
 	_, queuedCount := l.requests.Flow.CountQueued()
 	byteCount := l.takeInternalItems(entry, queuedCount)
+	l.channels.OmitKnownPositions(entry.Items)
 
 	proposed := &outcome.Proposal{Term: l.term, ProposeTime: now, Reads: l.reads}
 	l.reads = nil

@@ -198,7 +198,11 @@ func (r *regions) rebootSurvivor() {
 	r.verifier.requireService()
 	// No claim needs the control group, so its cold start may still be ahead.
 	r.waitUntil("the replicas of the rebooted machine to catch up", func() bool {
-		return m.node != nil && !slices.ContainsFunc(m.node.ListReplicas(), r.isBehind)
+		// A spare that was being founded at the loss of the region has no first epoch without it.
+		groups := r.listGroups()
+		return m.node != nil && !slices.ContainsFunc(m.node.ListReplicas(), func(report node.ReplicaReport) bool {
+			return r.isBehind(report) && slices.Contains(groups, report.Group)
+		})
 	})
 }
 
@@ -253,7 +257,7 @@ func (r *regions) listGroups() []group.ID {
 	for partition := range group.ID(r.cluster.Placement.GetPartitionCount()) {
 		ids = append(ids, partition)
 	}
-	return ids
+	return append(ids, r.spares.listStartedSpares()...)
 }
 
 // matchLeaders reports whether each group has a leader, between no two sets of voters, whose status isExpected accepts.

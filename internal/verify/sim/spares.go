@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/provision"
 	"github.com/nivara-health/quorate/internal/protocol/node"
+	"github.com/nivara-health/quorate/internal/protocol/replica/recovery"
 	"github.com/nivara-health/quorate/internal/protocol/restartmarker"
 	"github.com/nivara-health/quorate/internal/protocol/topology"
 )
@@ -128,6 +129,20 @@ func (s *simulation) findNewestTopology() *wire.Topology {
 		}
 	}
 	return newest.GetTopology()
+}
+
+// listStartedSpares returns the added partitions of which a running node has a replica with an epoch, in ascending order.
+func (w *spareWorkload) listStartedSpares() (ids []group.ID) {
+	if !isSpareSeed(w.seed) {
+		return nil
+	}
+	for _, report := range w.listReplicas() {
+		if w.isAddedPartition(report.Group) && report.Details.CommitIndex > recovery.GenesisIndex {
+			ids = append(ids, report.Group)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // hostsAllItsSpares reports whether m has started a replica of each added partition that any running node places on it.

@@ -141,9 +141,11 @@ type Table struct {
 	// replyTimes has, for each node, when a comparison was last answered from there on the direct path.
 	replyTimes map[group.NodeID]time.Duration
 	// isIdle is indexed like peers. A tick skips an idle channel until it changes.
-	isIdle      []bool
-	isStopped   bool
-	triggerSend func()
+	isIdle []bool
+	// areAcknowledgementsLogged is true if nothing has arrived or been released since ProposeAcknowledgements last found no work.
+	areAcknowledgementsLogged bool
+	isStopped                 bool
+	triggerSend               func()
 }
 
 // NewTable contacts every peer, even one that the partition has no
@@ -224,7 +226,7 @@ func (t *Table) ListOverduePeers() (peers []uint32) {
 }
 
 func (t *Table) markChannelChanged(peer group.ID) {
-	t.isIdle[peer] = false
+	t.isIdle[peer], t.areAcknowledgementsLogged = false, false
 	if channel := t.peers[peer]; !channel.isChanged {
 		channel.isChanged, t.changed = true, append(t.changed, peer)
 	}
@@ -459,6 +461,10 @@ func (t *Table) proposeItem(batch *corepb.ChannelBatch) {
 // ProposeAcknowledgements logs the acknowledgements that no later message has
 // carried into the log, and the new epochs of peers that session tokens still name by an older one.
 func (t *Table) ProposeAcknowledgements() {
+	if t.areAcknowledgementsLogged {
+		return
+	}
+	t.areAcknowledgementsLogged = t.config.CountProposed() == 0
 	for _, channel := range t.peers {
 		if channel == nil || channel.acknowledgement == nil {
 			continue
@@ -469,6 +475,9 @@ func (t *Table) ProposeAcknowledgements() {
 			t.config.CountProposed() == 0 && t.machine.GetChannels().HasPositionBefore(channel.peer, channel.epoch) {
 			channel.proposedAcknowledgement = channel.getAcknowledgedSequence()
 			t.proposeBatch(channel.copyAcknowledgement())
+			t.areAcknowledgementsLogged = false
+		} else if channel.acknowledgementOrigin.positions != nil {
+			t.dropUnusedPositions(channel)
 		}
 	}
 }

@@ -35,6 +35,16 @@ func (t *Table) getOrigin() *batchOrigin {
 	return &t.origin
 }
 
+// OmitKnownPositions takes the items of the next entry, and leaves each batch only the positions that it advances.
+// That entry can commit only after all that the machine has executed, so every replica has the others.
+func (t *Table) OmitKnownPositions(items []*corepb.Item) {
+	for _, item := range items {
+		if batch := item.GetChannelBatch(); batch != nil {
+			batch.Positions = t.machine.GetChannels().OmitKnownPositions(batch.Positions)
+		}
+	}
+}
+
 // copyAcknowledgement returns the acknowledgement, with its origin, for the log.
 func (c *peerChannel) copyAcknowledgement() *corepb.ChannelBatch {
 	a := c.acknowledgement
@@ -46,7 +56,7 @@ func (c *peerChannel) copyAcknowledgement() *corepb.ChannelBatch {
 }
 
 // dropUnusedPositions frees the positions of channel's acknowledgement if ProposeAcknowledgements can never log that.
-// A comparison would otherwise leave each leader with many copies, whose size grows with the number of partitions.
+// Each leader would otherwise keep a copy for every peer, and the cluster's memory would grow with the cube of the partitions.
 func (t *Table) dropUnusedPositions(channel *peerChannel) {
 	table := t.machine.GetChannels()
 	if channel.getAcknowledgedSequence() <= table.GetChannel(channel.peer).GetAcknowledged().GetSequence() &&
