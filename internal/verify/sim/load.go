@@ -22,8 +22,10 @@ const (
 	// simulatedCores is so little that the few commands of a simulation decide where the leaders are.
 	simulatedCores = 0.01
 	// The host of one machine in weakMachineInterval leaves it weakMachineShare of them, so that it also gives up replicas.
+	// That ends like any other fault, since a lost region's replicas rightly wait while the only machine for them has no room.
 	weakMachineInterval = 4
 	weakMachineShare    = 0.1
+	weakMachineDuration = 45 * time.Second
 )
 
 // readCPUUsage implements node.Config.ReadCPUUsage.
@@ -39,7 +41,7 @@ func (m *machine) readCPUUsage() topology.CPUUsage {
 		}
 	}
 	usage.BusyShare = usage.ProcessShare + m.simulation.random.Float64()*maxBusyNoise
-	if m.id%weakMachineInterval == 0 {
+	if m.id%weakMachineInterval == 0 && m.simulation.GetElapsed() < weakMachineDuration {
 		usage.AvailableCores *= weakMachineShare
 	}
 	if m.hasForeignLoad() {
