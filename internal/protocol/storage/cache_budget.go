@@ -4,8 +4,38 @@ package storage
 // many reads, but a node with many old claims needs more of the second kind, and one with many members more of the first. So
 // each is entitled to half, and may use what the other leaves. Both give way if the process is short of memory.
 
-// minIndexDivisor keeps 1/8 of Limits.IndexBytes, so that the tables in use stay loaded during a burst.
-const minIndexDivisor = 8
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// minIndexDivisor keeps 1/8 of Limits.IndexBytes, so that the tables in use stay loaded during a burst.
+	minIndexDivisor = 8
+	// indexLimitPeriod exceeds that of the checkpoints, with which the rows' memory
+	// rises and falls. A limit that followed it would make the engine read its filters again each time.
+	indexLimitPeriod = 30 * time.Second
+)
+
+// recentMinimum is the least sample of the current and the previous indexLimitPeriod. It is safe for concurrent use.
+type recentMinimum struct {
+	mutex             sync.Mutex
+	periodEnd         time.Duration
+	previous, current int64
+}
+
+func (m *recentMinimum) addSample(now time.Duration, sample int64) (minimum int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.periodEnd == 0 {
+		m.current = sample
+	}
+	if now >= m.periodEnd {
+		m.periodEnd, m.previous, m.current = now+indexLimitPeriod, m.current, sample
+	}
+	m.current = min(m.current, sample)
+	return min(m.previous, m.current)
+}
 
 // GetCacheBytes returns the memory of the row tables, and of the filters and indexes of the engine's tables.
 func (s *Store) GetCacheBytes() int64 {
@@ -23,7 +53,8 @@ func (s *Store) divideCaches() {
 	limitBytes, unwrittenBytes := s.cacheLimitBytes.Load(), s.countUnwrittenBytes()
 	ownBytes := int64(s.limits.ReadCacheBytes + s.limits.IndexBytes)
 	sharedBytes := min(ownBytes, limitBytes-unwrittenBytes)
-	s.engine.LimitIndexBytes(max(sharedBytes-max(s.GetRowBytes()-unwrittenBytes, 0), sharedBytes/2, int64(s.limits.IndexBytes/minIndexDivisor)))
+	indexLimitBytes := max(sharedBytes-max(s.GetRowBytes()-unwrittenBytes, 0), sharedBytes/2, int64(s.limits.IndexBytes/minIndexDivisor))
+	s.engine.LimitIndexBytes(s.indexLimit.addSample(s.fileLoop.GetElapsed(), indexLimitBytes))
 	entitledIndexBytes := min(s.engine.GetReadStatistics().IndexBytes, max(sharedBytes/2, 0))
 	s.limitRowCache(limitBytes-entitledIndexBytes, ownBytes-entitledIndexBytes)
 }

@@ -45,5 +45,9 @@ func TestRowsAndIndexesShareOneBudget(t *testing.T) {
 	require.LessOrEqual(t, engine.limitBytes, int64(sharedBytes/4))
 	require.LessOrEqual(t, f.store.rowBudget.GetLimitBytes(), int64(sharedBytes/4))
 	f.store.LimitCaches(math.MaxInt64)
+	f.scheduler.RunFor(indexLimitPeriod / 2)
+	require.LessOrEqual(t, engine.limitBytes, int64(sharedBytes/4), "the limit does not follow each rise")
+	f.scheduler.RunFor(2 * indexLimitPeriod)
+	require.GreaterOrEqual(t, engine.limitBytes, int64(sharedBytes/2))
 	require.EqualValues(t, sharedBytes/2, f.store.rowBudget.GetLimitBytes())
 }

@@ -88,6 +88,7 @@ type Store struct {
 
 	rowBudget   *rowtable.Budget
 	missHistory missHistory
+	indexLimit  recentMinimum
 	// evictedBytes is how much of the allocations of rowBudget had expired at the last request for evictions. It belongs to fileLoop.
 	evictedBytes int64
 	// filterBytes, dirtyBytes and frozenBytes are sums over all groups.

@@ -36,11 +36,11 @@ type Reader struct {
 
 	// view is stored under mutex.
 	view atomic.Pointer[view]
-	// loadRequests and listRequests are for the workers. A request is dropped if its channel is full.
-	loadRequests chan *table
-	listRequests chan struct{}
-	closed       chan struct{}
-	workers      sync.WaitGroup
+	// These requests are for the workers. A request is dropped if its channel is full.
+	loadRequests               chan *table
+	listRequests, planRequests chan struct{}
+	closed                     chan struct{}
+	workers                    sync.WaitGroup
 
 	// limitBytes bounds residentBytes. demandBytes is the size of the loaded tables' indexes with all their parts.
 	limitBytes, residentBytes, demandBytes atomic.Int64
@@ -69,15 +69,27 @@ type Statistics struct {
 func NewReader(fileSystem vfs.FS, directory string, limitBytes int64) *Reader {
 	r := &Reader{
 		directory: directory, files: fileSet{fileSystem: fileSystem}, tablesByNumber: map[uint64]*table{},
-		loadRequests: make(chan *table, maxQueuedLoadCount), listRequests: make(chan struct{}, 1), closed: make(chan struct{}),
+		loadRequests: make(chan *table, maxQueuedLoadCount), listRequests: make(chan struct{}, 1), planRequests: make(chan struct{}, 1),
+		closed: make(chan struct{}),
 	}
 	r.view.Store(&view{})
 	r.SetLimitBytes(limitBytes)
 	return r
 }
 
-// SetLimitBytes changes the memory for filters and indexes. It takes effect within about planInterval.
-func (r *Reader) SetLimitBytes(limitBytes int64) { r.limitBytes.Store(limitBytes) }
+// SetLimitBytes changes the memory for filters and indexes. It takes effect with the next plan, which a large reduction begins at once.
+func (r *Reader) SetLimitBytes(limitBytes int64) {
+	if r.limitBytes.Swap(limitBytes) > limitBytes && r.residentBytes.Load() > limitBytes+limitBytes/8 {
+		requestWork(r.planRequests)
+	}
+}
+
+func requestWork(requests chan<- struct{}) {
+	select {
+	case requests <- struct{}{}:
+	default:
+	}
+}
 
 // GetStatistics takes no lock.
 func (r *Reader) GetStatistics() Statistics {
@@ -92,9 +104,15 @@ func (r *Reader) Start(db *pebble.DB, options *pebble.Options) {
 	}
 	r.workers.Go(func() { serveUntilClosed(r, r.listRequests, func(struct{}) { r.publishTables(nil) }) })
 	r.workers.Go(func() {
-		ticks := time.Tick(planInterval)
-		r.applyPlan(time.Now())
-		serveUntilClosed(r, ticks, r.applyPlan)
+		for ticks := time.Tick(planInterval); ; {
+			r.applyPlan(time.Now())
+			select {
+			case <-r.closed:
+				return
+			case <-ticks:
+			case <-r.planRequests:
+			}
+		}
 	})
 }
 
@@ -175,12 +193,7 @@ func (r *Reader) RunFlush(flush func() error) error {
 }
 
 // ForgetTable must be the database's EventListener.TableDeleted. It takes no lock, since Pebble may hold its own.
-func (r *Reader) ForgetTable(pebble.TableDeleteInfo) {
-	select {
-	case r.listRequests <- struct{}{}:
-	default:
-	}
-}
+func (r *Reader) ForgetTable(pebble.TableDeleteInfo) { requestWork(r.listRequests) }
 
 // publishTables stores a view of the database's current tables, which have the keys of flushed.
 func (r *Reader) publishTables(flushed []*keyGeneration) {

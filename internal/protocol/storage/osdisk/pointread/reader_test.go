@@ -136,7 +136,12 @@ func (f *fixture) serveRequests() bool {
 }
 
 // applyWholePlan is applyPlan without its timeout.
-func (f *fixture) applyWholePlan() { f.applyPlan(time.Now().Add(time.Hour)) }
+func (f *fixture) applyWholePlan() {
+	if len(f.planRequests) > 0 {
+		<-f.planRequests
+	}
+	f.applyPlan(time.Now().Add(time.Hour))
+}
 
 // shuffleResidency gives each loaded table a random residency.
 func (f *fixture) shuffleResidency(random *rand.Rand) {

@@ -159,7 +159,7 @@ func (r *Reader) applyPlan(startTime time.Time) {
 		case <-r.closed:
 			return true
 		default:
-			return time.Since(startTime) > planInterval
+			return time.Since(startTime) > planInterval || len(r.planRequests) > 0
 		}
 	}
 	for _, raise := range r.planResidency() {

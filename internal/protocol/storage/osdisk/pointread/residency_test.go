@@ -113,6 +113,7 @@ func TestMemoryFollowsTheReads(t *testing.T) {
 	f := newEqualTablesFixture(t)
 	limitBytes := f.demandBytes.Load() / 5
 	f.SetLimitBytes(limitBytes)
+	require.Len(t, f.planRequests, 1)
 	for _, tableIndex := range []int{1, 5} {
 		for range 4 {
 			f.readEqualTable(tableIndex, true)
