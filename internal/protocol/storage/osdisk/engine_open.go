@@ -24,8 +24,9 @@ const (
 	defaultMemTableBytes = 16 << 20
 	maxMemTableCount     = 3
 	maxCompactionCount   = 3
-	// A read tests about 20 filters of level 0, and each false positive costs a block. The two sizes have 0.4% and 1.2% of those.
-	levelZeroBloomBitsPerKey, bloomBitsPerKey = 14, 10
+	// A new key is tested against every level, and each false positive costs a block. The two
+	// sizes have 0.4% and 1.2% of those. The last level has nine tenths of the keys, and so of the memory.
+	upperBloomBitsPerKey, lastBloomBitsPerKey = 14, 10
 	// maxOpenTableCount keeps nearly two terabytes open. Further tables are opened for each use.
 	maxOpenTableCount = 32 << 10
 	// openVerifiedBytes bounds the time of a start. Package storage reads the other tables in the background.
@@ -66,7 +67,8 @@ func newPebbleOptions(settings Options, fileSystem vfs.FS, faults *faultReporter
 	}
 	options.TargetFileSizes[0] = 4 << 20
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 8<<10, 4<<10
-	options.Levels[0].FilterPolicy, options.Levels[1].FilterPolicy = bloom.FilterPolicy(levelZeroBloomBitsPerKey), bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(upperBloomBitsPerKey) // The following levels inherit it.
+	options.Levels[len(options.Levels)-1].FilterPolicy = bloom.FilterPolicy(lastBloomBitsPerKey)
 	// Row blocks cost a third less CPU to write and to compact. See checkTableVersion.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	// Tables of level 0 are short-lived, so compressing them saves little disk space.
