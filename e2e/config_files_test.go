@@ -65,7 +65,7 @@ func TestEditedFilesAreRefusedWithTheLine(t *testing.T) {
 		{"n1.json", `"partition_count": 8`, `"partition_count": 8, "Partition_Count": 8`, `the key "Partition_Count" repeats`},
 		{"n1.json", `"partition_count": 8`, `"partition_count": 0`, "cluster: placement.partition_count is 0"},
 		{"n1.json", `"use_huge_pages": true`, `"use_huge_pages": null`, "use_huge_pages is null"},
-		{"n1.json", `"use_huge_pages": true`, `"cache_scale": 33`, "cache_scale is 33, expected 1 to 32"},
+		{"n1.json", `"use_huge_pages": true`, `"cache_scale": 257`, "cache_scale is 257, expected 1 to 256"},
 		{"cluster.json", `"trust_root"`, `"trust_roots"`, `unknown field "trust_roots"`},
 		{"cluster.json", `"trust_root"`, `"token": "other", "trust_root"`, `the key "token" repeats`},
 		{"dev.json", `"base_port": 2`, `"base_port": 0`, "base_port is 0"},

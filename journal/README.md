@@ -126,6 +126,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [segment-store](segment-store.md): Append-only records in segments
 - [confirmed-checkpoints](confirmed-checkpoints.md): A hash of the state, its histories, and a confirmed earlier state
 - [table-filters](table-filters.md): A start and new keys that read no old rows
+- [old-claims](old-claims.md): A new claim must not pay for old ones
 - [state-size](state-size.md): A large partition and its rebuild
 - [state-memory](state-memory.md): The state's memory, stalls and CPU (partly reverted)
 - [large-state](large-state.md): A large state on five machines (partly reverted)

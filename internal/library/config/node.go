@@ -20,7 +20,7 @@ const NodeFormatVersion = 1
 const MinLogBytes = 2 << 20
 
 // MaxCacheScale is the greatest Node.CacheScale.
-const MaxCacheScale = 32
+const MaxCacheScale = 256
 
 // MinClusterSecretBytes is the least length of Node.ClusterSecret.
 const MinClusterSecretBytes = 32

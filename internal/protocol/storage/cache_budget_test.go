@@ -21,6 +21,11 @@ func (e *greedyEngine) GetReadStatistics() disk.ReadStatistics {
 	return disk.ReadStatistics{IndexBytes: e.limitBytes}
 }
 
+func TestScaleBeyondARowTableGoesToTheIndexes(t *testing.T) {
+	limits := Limits{}.ScaleCaches(100)
+	require.Equal(t, []int{24 << 30, 100*928<<20 - 24<<30, 256 << 20}, []int{limits.ReadCacheBytes, limits.IndexBytes, limits.FilterBytes})
+}
+
 func TestRowsAndIndexesShareOneBudget(t *testing.T) {
 	const rowBytes, indexBytes, sharedBytes = 768 << 10, 160 << 10, 928 << 10
 	f := newSimulatedFixture(t, 1)

@@ -116,10 +116,12 @@ func (l Limits) getRetainedEntryCount() int { return l.RetainedFileBytes / 256 }
 // MaxRecentScale bounds the factor of the caches that fill with any traffic, whether or not the state needs them.
 const MaxRecentScale = 4
 
-// ScaleCaches returns l with factor times its budgets for rows and indexes, and up to MaxRecentScale times that for the key filters.
+// ScaleCaches returns l with factor times its shared budget for rows and indexes, and up to MaxRecentScale times that for the key filters.
 func (l Limits) ScaleCaches(factor int) Limits {
 	unscaled := l.applyDefaults()
-	l.ReadCacheBytes, l.IndexBytes = factor*unscaled.ReadCacheBytes, factor*unscaled.IndexBytes
+	const maxRowScale = 32 // One row table addresses 32 GiB.
+	l.ReadCacheBytes = min(factor, maxRowScale) * unscaled.ReadCacheBytes
+	l.IndexBytes = factor*(unscaled.ReadCacheBytes+unscaled.IndexBytes) - l.ReadCacheBytes
 	l.FilterBytes = min(factor, MaxRecentScale) * unscaled.FilterBytes
 	return l
 }
