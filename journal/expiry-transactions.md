@@ -85,12 +85,22 @@ They still never expire. A deleted key is safe only if the runtime refuses a who
 ## Rate
 
 One partition expired 192 claims a second, because each of a node's 64 replicas had an equal share of its 200 steps a second, whether or not it had a pass. Now only the replicas that have
-applied a step in the last 4 s divide them. `TestOnlyThePartitionsThatExpireRowsDivideTheSteps` counts, in simulated time and with every row due:
+applied a step in the last 4 s, and have not ended their pass, divide them. `TestOnlyThePartitionsThatExpireRowsDivideTheSteps` counts, in simulated time and with every row due:
 
 | Replicas with a pass, of 64 | Before | Now |
 |---|---|---|
 | 1 | 200 rows/s | 12,800 |
 | 8 | 200 | 1,600 |
 
-That is the bound of the pacing, not a measured rate on a disk. A partition has one step in flight, so a commit of over 5 ms lowers it: 64 rows for each commit are about 1,000 a second across regions.
-Steps carry no cursor, so several could be in flight, if one that follows the end of a pass did not begin the next. Larger steps would hold the apply loop for longer than today's 1.7 ms.
+Three real nodes with 64 partitions then expired 30,000 claims of one provider, 8% of them with a member on another partition. They shared three cores of a busy machine, and had no other load.
+
+| Build | Claims a second, between samples a second apart | All 30,000, from `expiry set` |
+|---|---|---|
+| The fifth release, two runs | 193 on average | 4,032 after 21 s |
+| Counting every replica with a recent step; a contended pass resumed at the next idle tick. Two runs. | 190 for 4 s, then up to 12,000, and 600 among the remote members | 11.5 s; 10.4 s |
+| Without the replicas whose pass has ended; a contended pass polls. Three runs. | Up to 11,000 or 12,000 | 5.3 s; 5.4 s; 5.3 s |
+
+The first of those two changes removed the slow start, and the second the slow end. The state fitted in memory, and every row was due.
+
+A partition has one step in flight, so a commit of over 5 ms lowers the rate: 64 rows for each commit are about 1,000 a second across regions.
+Steps carry no cursor, so several could be in flight, if one that follows the end of a pass did not begin the next. Larger steps would hold the apply loop for longer than the 1.7 ms that 64 claims take at [27 µs each](row-expiry.md#measurements).

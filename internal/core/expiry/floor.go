@@ -192,6 +192,11 @@ func (f *Floors) CountSteps() (stepCount uint64) {
 	return stepCount
 }
 
+// IsPassRunning reports whether the pass of any module has taken a step, and not its last.
+func (f *Floors) IsPassRunning() bool {
+	return slices.ContainsFunc(f.metadata.Expiries, func(expiry *corepb.ExpiryState) bool { return len(expiry.Cursor) > 0 })
+}
+
 // LimitAwaitedTime takes a new intent with its code hash. It may have been emitted on a partition with a higher floor than that of its rows,
 // or under a protocol or version that does not list the dependents that it needs.
 func (f *Floors) LimitAwaitedTime(intent *wire.Intent) {

@@ -135,8 +135,8 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	if err = cmp.Or(err, p.checkSoleVoter()); err != nil {
 		return 0, p.dropMachineOnError(err)
 	}
-	if p.machine.GetExpiryFloors().CountSteps() != expiryStepCount {
-		p.config.ExpiryActivity.RecordStep(p.config.ID, p.loop.GetElapsed())
+	if floors := p.machine.GetExpiryFloors(); floors.CountSteps() != expiryStepCount {
+		p.config.ExpiryActivity.RecordStep(p.config.ID, floors.IsPassRunning(), p.loop.GetElapsed())
 	}
 	if p.config.OnEntry != nil {
 		p.config.OnEntry(p.machine, p.config.Store)

@@ -165,12 +165,12 @@ func TestOnlyThePartitionsThatExpireRowsDivideTheSteps(t *testing.T) {
 		c.RunFor(5 * time.Second)
 		c.setRowRetention(time.Hour)
 		c.RunUntil(5*time.Second, func() bool { return c.getExpiry().ExpiredRowCount > 0 })
-		for id := group.ID(1); id < activeCount; id++ {
-			leader.config.ExpiryActivity.RecordStep(id, leader.loop.GetElapsed())
+		for id := group.ID(1); id < 64; id++ {
+			leader.config.ExpiryActivity.RecordStep(id, id < activeCount, leader.loop.GetElapsed())
 		}
 		c.RunFor(time.Second)
 		require.InEpsilon(t, expectedRate, c.getExpiry().ExpiredRowCount, 0.1)
 		c.RunFor(6 * time.Second)
-		require.EqualValues(t, rowCount, c.getExpiry().ExpiredRowCount, "the other passes have ended")
+		require.EqualValues(t, rowCount, c.getExpiry().ExpiredRowCount, "the other passes have stopped")
 	}
 }

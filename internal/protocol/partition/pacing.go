@@ -96,12 +96,8 @@ func (l *leader) createStepProposers() {
 	})
 	l.expirySteps.CountSteps = floors.CountSteps
 	l.expirySteps.CountReplicas = func() int { return l.config.ExpiryActivity.CountReplicas(l.loop.GetElapsed()) }
-	l.expirySteps.FindStep = func(unixNanos int64) *corepb.Item {
-		if l.machine.GetHolds().IsExpiryContended(unixNanos) {
-			return nil
-		}
-		return floors.FindDueStep(unixNanos, l.config.FindDeployedVersion)
-	}
+	l.expirySteps.FindStep = func(unixNanos int64) *corepb.Item { return floors.FindDueStep(unixNanos, l.config.FindDeployedVersion) }
+	l.expirySteps.MustWait = l.machine.GetHolds().IsExpiryContended
 	l.indexSteps = l.newStepProposer(indexes.HasIndexes)
 	l.indexSteps.CountSteps, l.indexSteps.FindStep = indexes.CountSteps, indexes.FindDueStep
 }

@@ -20,16 +20,19 @@ type Activity struct {
 }
 
 // RecordStep follows an entry in which the replica of partition has applied a step.
-func (a *Activity) RecordStep(partition group.ID, now time.Duration) {
+func (a *Activity) RecordStep(partition group.ID, isPassRunning bool, now time.Duration) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.lastStepTimes == nil {
 		a.lastStepTimes = map[group.ID]time.Duration{}
 	}
-	a.lastStepTimes[partition] = now
+	if a.lastStepTimes[partition] = now; !isPassRunning {
+		delete(a.lastStepTimes, partition)
+	}
 }
 
-// CountReplicas returns how many have applied a step recently. The window grows with the interval that their count causes.
+// CountReplicas returns how many have recently applied a step that has not ended their pass.
+// The window grows with the interval that their count causes.
 func (a *Activity) CountReplicas(now time.Duration) int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -24,6 +24,8 @@ type Proposer struct {
 	FindStep   func(unixNanos int64) *corepb.Item
 	CountSteps func() uint64
 	Propose    func(*corepb.Item)
+	// MustWait may be nil. It delays a due step, for as long as it is true.
+	MustWait func(unixNanos int64) bool
 
 	isRunning bool
 	// awaitedStepCount is the result of CountSteps once the last proposal has been applied.
@@ -46,7 +48,7 @@ func (p *Proposer) proposeStep() {
 	if step == nil || !isTrusted {
 		return
 	}
-	if stepCount := p.CountSteps(); stepCount >= p.awaitedStepCount {
+	if stepCount := p.CountSteps(); stepCount >= p.awaitedStepCount && (p.MustWait == nil || !p.MustWait(unixNanos)) {
 		p.awaitedStepCount = stepCount + 1
 		p.Propose(step)
 	}
