@@ -73,8 +73,11 @@ test("every operation of claims answers as its document says", async () => {
     reissue_payouts: provider,
     set_fees: { fees: [{ procedure_code: "G0008", fee_cents: 3000 }] },
     get_fee: { procedure_code: "G0008" },
+    delete_orphaned_claims: { job_id: "orphans-1" },
   };
-  assert.deepEqual(api.router.getOperations().map((operation) => operation.operationId).sort(), Object.keys(requests).sort());
+  // jobs.test.ts has the routes that operate a job.
+  const handlerOperations = api.router.getOperations().filter((operation) => !operation.path.startsWith("/v1/jobs/"));
+  assert.deepEqual(handlerOperations.map((operation) => operation.operationId).sort(), Object.keys(requests).sort());
   for (const [operationId, request] of Object.entries(requests)) assert.ok((await callOperation(api, operationId, request)).result, operationId);
   assert.ok((await callOperation(api, "submit_claim", requests.submit_claim)).rejection);
   assert.ok((await callOperation(api, "get_ledger", { provider_id: "r01/absent" })).rejection);

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/state"
 	"github.com/nivara-health/quorate/internal/library/audit"
 	"github.com/nivara-health/quorate/internal/library/protofield"
+	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 	"github.com/nivara-health/quorate/internal/verify/gatewaystub"
 	"github.com/nivara-health/quorate/sdk"
@@ -90,12 +91,29 @@ func (e *expiryWorkload) recordLeaf(leaf *audit.Leaf) {
 	}
 }
 
+// enableDeletions finalizes an upgrade that the seed has omitted, or has not completed. No pass may have run without one.
+func (e *expiryWorkload) enableDeletions() {
+	plan := getUpgradePlan(e.seed)
+	if version.AtomicExpiry.AppliesAt(plan.initialVersion) {
+		return
+	}
+	if plan.timing == upgradeNever && e.mode != ModeRestore {
+		for partition := range e.cluster.Placement.GetPartitionCount() {
+			for _, status := range e.getPartitionStatus(partition).Expiries {
+				e.require(status.StepCount == 0, "expiry: partition %d has taken %d steps before the upgrade", partition, status.StepCount)
+			}
+		}
+	}
+	e.waitForSuccess(createUpgradeRequest())
+}
+
 // verifyExpiry requires that no partition has halted, and that every intent has its result.
 func (e *expiryWorkload) verifyExpiry() {
 	if len(e.codeHashes) == 0 {
 		return
 	}
 	e.verifySingleAcceptance()
+	e.enableDeletions()
 	if isCombinedSeed(e.seed) {
 		e.emitExpiringKey()
 	}

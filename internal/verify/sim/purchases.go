@@ -226,6 +226,7 @@ func (p *purchaseWorkload) verifyPurchases() {
 	if len(p.codeHashes) == 0 {
 		return
 	}
+	p.expiry.enableDeletions()
 	for partition := range p.cluster.Placement.GetPartitionCount() {
 		p.waitForSuccess(p.createPurchaseSetting(group.ID(partition), purchaseRetention))
 	}
