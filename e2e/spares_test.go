@@ -20,7 +20,9 @@ import (
 // The first three nodes have every group of the cluster's creation, so most spares have two replicas on the other two.
 func TestSparesAreAddedUnderLoadAndHoldUpNothing(t *testing.T) {
 	const rootCount, partitionCount = 4, 60
-	c := startLoadOn(t, localcluster.Options{PartitionCount: rootCount, ReplicaCount: 3, ConfigureNode: func(node *config.Node) {
+	// After a kill or a cold start, payouts wait for a multiple of the gateway's timeout.
+	gateway := config.Gateway{RequestTimeout: config.Duration(2 * time.Second)}
+	c := startLoadOn(t, localcluster.Options{PartitionCount: rootCount, ReplicaCount: 3, Gateway: gateway, ConfigureNode: func(node *config.Node) {
 		replicas := []group.NodeID{1, 2, 3}
 		node.Cluster.PartitionReplicas = [][]group.NodeID{replicas, {2, 3, 1}, {3, 1, 2}, replicas}
 		node.Cluster.ControlReplicas, node.Cluster.DisableBalancing, node.AllowsSpares = replicas, true, node.ID == 2

@@ -49,6 +49,10 @@ The file now grows by blocks after its old layout, within one mapping of the gre
 |---|---|
 | 56 spares on five simulated nodes, from the addition until all run and the last has archived | 1.0 s |
 | The same on five processes under load, with two nodes killed meanwhile, until each has a verified proof; one run on a busy machine | 3.8 s |
+| That test's time until all payouts are verified with two nodes dead, with most of those spares leaderless and without any spare; one run each | 22.0 s; 22.9 s |
+| The same after a cold start of the other three nodes | 32.7 s; 32.6 s |
+
+The last two rows had a gateway timeout of 10 s.
 
 ## Limits
 
