@@ -148,6 +148,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [region-latency](region-latency.md): Latency across three regions
 - [fifteen-machines](fifteen-machines.md): 50,000 commands a second on 15 machines in three regions
 - [admission](admission.md): One bound for admission
+- [admission-controller](admission-controller.md): The design of one admission controller for each node
 - [overload](overload.md): Overload and failover
 - [lock-waits](lock-waits.md): Who gets a lock, and who is refused
 - [overload-fairness](overload-fairness.md): Who waits in an overload

@@ -28,6 +28,10 @@ Collecting the IDs in the state machine was not timed by itself.
 A partition is hot when it executes for half of the time. Its leader's loop also proposes and replies, about a fifth as much again, and that is not measured.
 The rate cannot say it, since handlers differ. The measure is elapsed time, so a machine whose processors are saturated makes its partitions look busier.
 
+## Size
+
+The size is the storage engine's estimate of the files, so it omits what has not been flushed. A partition with 53,000 new leaves still showed 0.0 MiB, beside one with 233,000 and 68 MiB.
+
 ## For striping
 
 `PartitionStatus.load.busiest_entities` has up to five entities with their rates. On the apply loop, `Meter.DescribeLoad` returns the same.

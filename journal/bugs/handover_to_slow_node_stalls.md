@@ -8,7 +8,8 @@
 What delayed the loop on the machines was not traced.
 
 **Why it stays.** The [repeated changes](busy_leader_bounces.md) are fixed: such a node now declines leadership for 10 to 80 s. Each attempt still costs one gap.
-A follower's cost [says too little](../load-placement.md#limits) about its cost as a leader, and a shorter limit would move leaders at every brief stall. Neither a prediction nor a shorter limit was tried.
+Placement now [predicts a lack of processor time](../leader-placement.md), and returns no leader to such a node (`TestLeadersReturnOnlyToNodesThatCanCarryThem`). The test's stall has no sign before the handover.
+Its limit is less than two handovers and two ticks, and a shorter limit on stalls would move leaders at every brief one. That was not tried.
 
 **Test.** `TestReturnOfARegionTakesNoLongerIfItsApplyLoopStallsAsLeader` in `internal/protocol/node` is an expected failure. It injects the stall, only while the preferred node leads.
 Leadership goes to that node and on to another of its region, with a gap of 1.43 s. Without the stall, the gap is below 272 ms.
