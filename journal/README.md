@@ -43,6 +43,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 
 - [placement-unit](placement-unit.md): The set of entities that no split separates, and the IDs of stripes
 - [spare-partitions](spare-partitions.md): Founding a group once in a running cluster
+- [split-prerequisites](split-prerequisites.md): What a split still needs
 - [channel-positions](channel-positions.md): Logging only the positions that a batch advances
 - [commit-protocol](commit-protocol.md): The protocol of cross-partition commits
 - [commit-comparison](commit-comparison.md): Linear commit against timestamp order
