@@ -38,12 +38,14 @@ func FormatSharedKey(claimID, providerID string) string {
 func (s *ClaimStore) ReserveClaimID(ctx *sdk.Context, request *SubmitClaimRequest, cases *eligibility.ClaimIDCases, claim *Claim) bool {
 	claim.IsFromTenant = ctx.GetCaller().Tenant != ""
 	isUnused := reserveUnusedID(ctx, s.claims, request.MemberID, cases, request.ClaimID)
-	if !isUnused && s.hasFirstDuplicate(ctx, request, cases, claim) {
+	// The build would move the receiver of a method value to the heap, in each run.
+	isDuplicate := func(stored *Claim) bool { return claim.isDuplicateOf(stored) }
+	if !isUnused && s.hasFirstDuplicate(ctx, request, cases, isDuplicate) {
 		return false
 	}
 	// The first claim with an ID can expire before the shared ones, so an unused ID needs these checks too.
 	summary, _ := s.Summary.Get(ctx, request.MemberID)
-	if summary.HasSharedClaims && s.findSharedClaim(ctx, request.MemberID, request.ClaimID, claim.isDuplicateOf) != nil ||
+	if summary.HasSharedClaims && s.findSharedClaim(ctx, request.MemberID, request.ClaimID, isDuplicate) != nil ||
 		summary.HasLostClaims && !s.tryTakeLostID(ctx, request, claim) {
 		return false
 	}
@@ -55,12 +57,11 @@ func (s *ClaimStore) ReserveClaimID(ctx *sdk.Context, request *SubmitClaimReques
 	return true
 }
 
-// hasFirstDuplicate reports whether claim repeats a first claim with its ID in some letter case.
+// hasFirstDuplicate reports whether isDuplicate accepts a first claim with the ID of request in some letter case.
 // The usual duplicate has the exact ID, and so needs no scan, which costs far more than a read.
-func (s *ClaimStore) hasFirstDuplicate(ctx *sdk.Context, request *SubmitClaimRequest, cases *eligibility.ClaimIDCases, claim *Claim) bool {
+func (s *ClaimStore) hasFirstDuplicate(ctx *sdk.Context, request *SubmitClaimRequest, cases *eligibility.ClaimIDCases, isDuplicate func(*Claim) bool) bool {
 	stored, found := s.claims.Get(ctx, request.MemberID, request.ClaimID)
-	return found && claim.isDuplicateOf(&stored) ||
-		identifier.HasMatchingVariant(ctx, s.claims, request.MemberID, "", request.ClaimID, cases.HasPaddedID, claim.isDuplicateOf)
+	return found && isDuplicate(&stored) || identifier.HasMatchingVariant(ctx, s.claims, request.MemberID, "", request.ClaimID, cases.HasPaddedID, isDuplicate)
 }
 
 // isDuplicateOf takes a stored claim with the ID of the new claim c.

@@ -33,6 +33,9 @@ type Call struct {
 	context *Call
 	// unixNanos is 0 until ReadUnixNanos has moved the time here from Input.
 	unixNanos int64
+	// callerFields spares the first ReadCaller of a run its allocations. Later ones must not change its result.
+	callerFields  [4]string
+	hasReadCaller bool
 }
 
 // ReadUnixNanos returns the time of the invocation. In the sandbox it clears that in Input, which tells the host that the
