@@ -76,6 +76,9 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [single-gateway-calls](single-gateway-calls.md): Single gateway calls
 - [bulk-gateway-calls](bulk-gateway-calls.md): Bulk gateway calls
 - [payout-results](payout-results.md): Applying payout results
+- [declared-updates](declared-updates.md): One definition of a payout's result
+- [result-rate](result-rate.md): What limited the rate of one partition's results
+- [claim-cost-regression](claim-cost-regression.md): Why the fifth release made a claim dearer, and where the time goes
 
 ## Archive, backups and proofs
 

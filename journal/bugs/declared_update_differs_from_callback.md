@@ -14,7 +14,7 @@ A second model tester then found that it generated no row for a `Scan` or of a r
 **Cost.** A callback that agrees only on the rows that its module really stores is refused too. The check is no proof: it can miss a branch that needs a computed value or several exact ones, and does not reach a version that is already deployed.
 
 **Fix of the kind.** That check missed a branch on a computed value, and no check before a run can close that for arbitrary code. From protocol 5 (`CallbacksAlwaysRun`), the callback runs for every result, and the update only
-names the rows that a batch prefetches. The build's check remains for clusters under protocol 4.
+names the rows that a batch prefetches. Since protocol 6, [the SDK compiles the update into the callback](../declared-updates.md), and the checks below are gone.
 
 | Check at run time | Why not |
 |---|---|
