@@ -96,6 +96,7 @@ func (c *call) routeAttempt() {
 	failure := newError(CodeUnavailable, "no node is reachable")
 	if nodeFailure := c.client.router.seeds[0].failure.Load(); nodeFailure != nil {
 		failure = newError(nodeFailure.Code, "no node is reachable: %s", nodeFailure.Message)
+		failure.isMisconfiguration = nodeFailure.isMisconfiguration
 	}
 	c.failAttempt(failure)
 }
@@ -190,6 +191,7 @@ func (c *call) failAttempt(failure *Error) {
 	c.mutex.Lock()
 	c.isSent = false
 	c.history.attemptCount++
+	failure = c.client.escalateFailure(failure, &c.history, c.startTime)
 	c.history.recordFailure(failure)
 	history := c.history
 	if cause == nil && failure.Code.IsRetryable() && c.mustEndEarly() {

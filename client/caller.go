@@ -3,6 +3,8 @@ package client
 import (
 	"errors"
 	"net/http"
+	"strings"
+	"unicode"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
@@ -30,8 +32,8 @@ func convertCaller(encoded wire.Caller) *Caller {
 // SetToken replaces Config.Token for every request that has not been sent, retries included. Call it
 // before an OIDC token expires. Open streams continue if the new token has the same tenant.
 func (c *Client) SetToken(token string) error {
-	if token == "" {
-		return errors.New("token is empty")
+	if err := validateToken(token); err != nil {
+		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -56,6 +58,13 @@ func (n *node) replaceTokenRefusal(failure *Error) *Error {
 		return failure
 	}
 	return newError(CodeUnavailable, "node %s has not received the new token", n.url)
+}
+
+func validateToken(token string) error {
+	if token == "" || strings.ContainsFunc(token, unicode.IsControl) {
+		return errors.New("token is empty, or has a control character such as a line break")
+	}
+	return nil
 }
 
 func (c *Client) authorize(header http.Header) {

@@ -109,6 +109,9 @@ func New(config Config) (*Client, error) {
 	if len(config.URLs) == 0 || config.Token == "" {
 		return nil, errors.New("client.Config: URLs and Token are required")
 	}
+	if err := validateToken(config.Token); err != nil {
+		return nil, fmt.Errorf("client.Config: %w", err)
+	}
 	if config.MaxInFlight < 0 || config.RequestTimeout < 0 || config.OverloadTimeout < 0 {
 		return nil, errors.New("client.Config: MaxInFlight, RequestTimeout and OverloadTimeout must not be negative")
 	}
@@ -121,7 +124,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		config:     config,
 		router:     router{isDirectRoutingDisabled: config.DisableDirectRouting, followerOffset: rand.IntN(1 << 16)},
-		httpClient: &http.Client{Transport: dialer.Pool{Transport: transport}},
+		httpClient: &http.Client{Transport: schemeCheckingTransport{dialer.Pool{Transport: transport}}},
 		tlsConfig:  transport.TLSClientConfig.Clone(),
 		slots:      make(slotPool, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
 		nodes:      map[string]*node{},

@@ -10,7 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
 )
 
-// Code classifies an Error. The values are those of the HTTP API.
+// Code classifies an Error. The values are those of the HTTP API, and CodeInvalidConfig.
 type Code string
 
 // With every code except the last three, the command was not executed by the call that returned it.
@@ -27,6 +27,8 @@ const (
 	CodeClockSkew   Code = "clock_skew"
 	CodeOverloaded  Code = "overloaded"
 	CodeUnavailable Code = "unavailable"
+	// CodeInvalidConfig comes from the client itself: every node has an untrusted certificate, or another scheme than its URL.
+	CodeInvalidConfig Code = "invalid_config"
 	// CodeTooOld means that the command will never run now, and may have run before.
 	CodeTooOld Code = "too_old"
 	// CodeIDConflict means that the ID was used with a different request.
@@ -63,6 +65,10 @@ type Error struct {
 	isAbandoned bool
 	// isFinal ends a call although Code is retryable, because its token has been refused.
 	isFinal bool
+	// isMisconfiguration marks a failure to reach one node that Config may have caused. See escalateFailure.
+	isMisconfiguration bool
+	// onlyNode is set if no other node may answer the call.
+	onlyNode *node
 }
 
 // Error implements error.

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"net"
+	"net/http"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 )
@@ -29,4 +31,9 @@ func (c *Client) GetStandbyConnection(nodeURL string) net.Conn {
 // ReceiveLeaderNotice acts as if a node had sent notice.
 func (c *Client) ReceiveLeaderNotice(notice *wire.LeaderNotice) {
 	c.handleLeaderNotices([]*wire.LeaderNotice{notice})
+}
+
+// SendOperation takes the path of an operator's call, which uses the HTTP API.
+func (c *Client) SendOperation(ctx context.Context) error {
+	return c.callHTTP(ctx, httpCall{method: http.MethodPost, path: "/v1/operation", id: c.NewCommandID()}, &struct{}{})
 }

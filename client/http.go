@@ -46,13 +46,14 @@ func (c *Client) runAttempts(ctx context.Context, id CommandID, timeout time.Dur
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	history := attemptHistory{id: id}
+	history, startTime := attemptHistory{id: id}, time.Now()
 	for c.lifetime.Err() == nil && ctx.Err() == nil {
 		failure := attempt(ctx)
 		if failure == nil {
 			return nil
 		}
 		history.attemptCount++
+		failure = c.escalateFailure(failure, &history, startTime)
 		// An attempt that the timeout interrupted says less than the one before it.
 		if ctx.Err() == nil || history.lastFailure == nil || failure.Code != CodeUnavailable && failure.Code != history.lastFailure.Code {
 			history.recordFailure(failure)
@@ -115,8 +116,12 @@ func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall,
 		request.Body, request.GetBody = io.NopCloser(bytes.NewReader(call.body)), nil
 	}
 	response, err := c.httpClient.Do(request)
-	if isConnectFailure(err) {
-		return newError(CodeUnavailable, "node %s: %v", destination.url, errors.Unwrap(err))
+	if isMisconfigured := destination.recordConnection(err); isMisconfigured || isConnectFailure(err) {
+		failure := newError(CodeUnavailable, "node %s: %v", destination.url, errors.Unwrap(err))
+		if failure.isMisconfiguration = isMisconfigured; call.nodeURL != "" {
+			failure.onlyNode = destination
+		}
+		return failure
 	} else if err != nil {
 		return newError(CodeOutcomeUnknown, "%v", err)
 	}

@@ -53,6 +53,8 @@ type node struct {
 	zone atomic.Pointer[string]
 	// failure is set, under mutex, from the end of a stream until the next one is established.
 	failure atomic.Pointer[Error]
+	// misconfigurationTime is nil unless the last attempt to reach the node has failed for a misconfiguration.
+	misconfigurationTime atomic.Pointer[time.Time]
 	// isDescribed is true if url is a node's own, which its peers use too, so that no HTTP proxy is in between.
 	isDescribed atomic.Bool
 	// silentTicks counts monitor ticks since the last byte was received.
@@ -138,6 +140,7 @@ func (n *node) runStream(token *string) error {
 	var sender sync.WaitGroup
 	if err = n.receiveBatch(stream); err == nil {
 		n.failure.Store(nil)
+		n.recordConnection(nil)
 		sender.Go(func() { n.sendBatches(ctx, stream, token, abort) })
 	}
 	for err == nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/library/dialer"
@@ -39,7 +42,7 @@ func (f *ClusterFile) NewHTTPClient() (*http.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &http.Client{Transport: dialer.Pool{Transport: transport}}, nil
+	return &http.Client{Transport: schemeCheckingTransport{dialer.Pool{Transport: transport}}}, nil
 }
 
 // validateNodeURL keeps the token and request bodies from leaving the machine unencrypted.
@@ -47,6 +50,12 @@ func validateNodeURL(nodeURL string) error {
 	parsed, err := url.Parse(nodeURL)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
 		return errors.New("is not an http or https URL")
+	}
+	if port, err := strconv.ParseUint(cmp.Or(parsed.Port(), "443"), 10, 16); err != nil || port == 0 {
+		return fmt.Errorf("has port %s, expected 1 to 65535", parsed.Port())
+	}
+	if strings.Trim(parsed.Path, "/") != "" || strings.ContainsAny(nodeURL, "?#") {
+		return errors.New("has a path, query or fragment, expected the form https://HOST:PORT")
 	}
 	address, _ := netip.ParseAddr(parsed.Hostname())
 	if parsed.Scheme == "http" && !address.IsLoopback() && parsed.Hostname() != "localhost" {

@@ -168,6 +168,7 @@ func (c *Client) fetchDescription(ctx context.Context, source *node) describeRep
 	if err != nil {
 		return describeReply{failure: convertTransportError(source, err)}
 	}
+	source.recordConnection(nil)
 	if count := response.Msg.PartitionCount; count == 0 || count >= uint32(group.ControlID) {
 		return describeReply{failure: newError(CodeUnavailable, "node %s reports %d partitions", source.url, count)}
 	}
@@ -182,13 +183,17 @@ func newServiceClient(httpClient connect.HTTPClient, nodeURL string) wireconnect
 
 // convertTransportError describes err for a request that was not sent.
 func convertTransportError(source *node, err error) *Error {
+	isMisconfigured := source.recordConnection(err)
 	if connect.CodeOf(err) == connect.CodeUnauthenticated {
 		return newError(CodeUnauthenticated, "node %s refused the token", source.url)
 	}
+	message := err.Error()
 	if connectError, ok := errors.AsType[*connect.Error](err); ok {
-		return newError(CodeUnavailable, "node %s: %s", source.url, connectError.Message())
+		message = connectError.Message()
 	}
-	return newError(CodeUnavailable, "node %s: %v", source.url, err)
+	failure := newError(CodeUnavailable, "node %s: %s", source.url, message)
+	failure.isMisconfiguration = isMisconfigured
+	return failure
 }
 
 // GetClusterID returns the cluster's random ID. A restored cluster has the original ID, a hyphen and the time of the restore.

@@ -112,6 +112,7 @@ export class Call {
       const outcome = await exchange.outcome;
       this.#isAttemptInFlight = this.isDownloading = false;
       this.#interruptWait = undefined;
+      this.#nodes.recordOutcome(node, outcome);
       let failure: Failure;
       if ("error" in outcome) {
         failure = { code: outcome.mayHaveArrived ? "outcome_unknown" : "unavailable", detail: `${node.connection.url}: ${outcome.error.message}` };
@@ -156,13 +157,17 @@ export class Call {
   /** A command that provably never ran gets no retry in the margin: a timeout would make its outcome unknown. */
   #cancelRefusedCommandInMargin(): void {
     const isRefused = this.#failureCount > 0 && !this.#isAttemptInFlight && !this.#mayHaveExecuted;
-    if (this.#timeoutError && this.isIdRenewable && isRefused) this.cancel(this.#timeoutError);
+    if (this.#timeoutError && (this.isIdRenewable || this.#lastFailure.code === "clock_skew") && isRefused) this.cancel(this.#timeoutError);
   }
 
   /** Waits until the next attempt is due, or throws if there is none. */
   async #recordFailure(failure: Failure): Promise<void> {
-    this.#lastFailure = failure;
     this.#mayHaveExecuted ||= failure.code === "outcome_unknown";
+    const mustResolveOutcome = this.commandId !== undefined && this.#mayHaveExecuted;
+    if (!mustResolveOutcome && this.#nodes.areAllMisconfiguredSince(this.#startMs)) {
+      failure = { code: "invalid_config", detail: `nothing was executed; check urls and certificateAuthority: ${failure.detail}` };
+    }
+    this.#lastFailure = failure;
     if (!isRetryableCode(failure.code) || this.#cancellation) throw this.#createFinalError();
     const { budgets, outages, slots, overloadTimeoutMs } = this.#context;
     if (!failure.isExcessLoad) outages.recordFailure(this.#partition, this.#startMs);
@@ -174,7 +179,6 @@ export class Call {
     this.#cancelRefusedCommandInMargin();
     const delayMs = (failure.retryAfterMs ?? 0) * (1 + Math.random() / 4) + backoffMs;
     this.#overloadDeadlineMs ??= performance.now() + overloadTimeoutMs;
-    const mustResolveOutcome = this.commandId !== undefined && this.#mayHaveExecuted;
     if (!failure.isExcessLoad || mustResolveOutcome || this.isPaced) this.#overloadDeadlineMs = Infinity;
     const maxBudgetWaitMs = this.#overloadDeadlineMs + outages.getQueueDelayMs(this.#partition) - performance.now() - delayMs;
     if (maxBudgetWaitMs < 0) throw this.#createFinalError();

@@ -1,6 +1,7 @@
 import * as http from "node:http";
 import * as https from "node:https";
 import { isIPv4 } from "node:net";
+import type { TLSSocket } from "node:tls";
 import { urlToHttpOptions } from "node:url";
 
 const maxSocketCount = 256;
@@ -29,6 +30,8 @@ export interface TransportFailure {
   error: Error;
   /** False only if no byte of the request can have reached the node. */
   mayHaveArrived: boolean;
+  /** The certificate is untrusted or names another host, or the node does not speak the URL's scheme. */
+  isMisconfiguration: boolean;
 }
 
 export interface Exchange {
@@ -52,7 +55,12 @@ export class Connection {
     this.url = url;
     this.asciiURL = /^[!-~]+$/.test(url) ? url : new URL(url).origin;
     this.#isTLS = protocol === "https:";
-    const agent = this.#isTLS ? new https.Agent({ ...agentOptions, ca: certificateAuthority }) : new http.Agent(agentOptions);
+    if (certificateAuthority !== undefined && !certificateAuthority.includes("-----BEGIN CERTIFICATE-----")) {
+      throw new TypeError("certificateAuthority has no PEM certificate, expected the content of ca.pem");
+    }
+    // RFC 6066 forbids the trailing dot of an absolute name in the server name.
+    const serverName = hostname?.endsWith(".") ? { servername: hostname.slice(0, -1) } : {};
+    const agent = this.#isTLS ? new https.Agent({ ...agentOptions, ...serverName, ca: certificateAuthority }) : new http.Agent(agentOptions);
     this.#options = { protocol, hostname, port, agent };
   }
 
@@ -63,15 +71,19 @@ export class Connection {
     exchange.outcome = new Promise((resolve) => {
       let mayHaveArrived = false;
       let timer: NodeJS.Timeout | undefined;
-      const fail = (error: Error) => {
+      const fail = (error: Error, isMisconfiguration = false) => {
         clearTimeout(timer);
         this.#queued.delete(fail);
-        resolve({ error, mayHaveArrived });
+        resolve({ error, mayHaveArrived: mayHaveArrived && !isMisconfiguration, isMisconfiguration });
         request.destroy();
       };
       exchange.cancel = fail;
       if (!isBackground) this.#queued.add(fail);
-      request.on("error", fail).on("socket", (socket) => {
+      request.on("error", (error: NodeJS.ErrnoException) => {
+        const reason = this.#isTLS && !mayHaveArrived ? describeMisconfiguration(error, request.socket as TLSSocket | null) : undefined;
+        fail(reason ? new Error(reason, { cause: error }) : error, reason !== undefined);
+      });
+      request.on("socket", (socket) => {
         this.#queued.delete(fail);
         timer = setTimeout(() => fail(new Error(`no response within ${timeoutMs} ms`)), timeoutMs).unref();
         if (isBackground) socket.unref();
@@ -79,6 +91,10 @@ export class Connection {
         if (socket.connecting) socket.once(this.#isTLS ? "secureConnect" : "connect", () => (mayHaveArrived = true));
       });
       request.on("response", (response) => {
+        // A node answers any request that it has read with HTTP/1.1.
+        if (!this.#isTLS && response.statusCode === 400 && response.httpVersion === "1.0") {
+          fail(new Error("the URL has scheme http, but the node expects https"), true);
+        }
         const chunks: Buffer[] = [];
         let byteCount = 0;
         response.on("error", fail).on("data", (chunk: Buffer) => {
@@ -109,9 +125,16 @@ export class Connection {
   }
 }
 
+/** Classifies a failed TLS handshake. An expired certificate is the node's fault, and so an outage. */
+function describeMisconfiguration(error: NodeJS.ErrnoException, socket: TLSSocket | null): string | undefined {
+  if (/wrong version number|packet length too long/.test(error.message)) return "the URL has scheme https, but the node expects http";
+  const isExpired = error.code === "CERT_HAS_EXPIRED" || error.code === "CERT_NOT_YET_VALID";
+  return socket?.authorizationError && !isExpired ? `certificate verification failed: ${error.message}` : undefined;
+}
+
 function parseNodeURL(url: string): http.RequestOptions {
   const parsed = URL.canParse(url) ? new URL(url) : undefined;
-  if (!parsed || !["http:", "https:"].includes(parsed.protocol) || parsed.href !== `${parsed.origin}/`) {
+  if (!parsed || !["http:", "https:"].includes(parsed.protocol) || parsed.port === "0" || parsed.href !== `${parsed.origin}/`) {
     throw new TypeError("each of urls must have the form https://HOST:PORT");
   }
   const host = parsed.hostname;

@@ -4,8 +4,8 @@ const finalCodes = [
   "cursor_lost",
 ] as const;
 
-/** A code of the HTTP API. Except with `outcome_unknown` and `too_old`, the call executed nothing. */
-export type ErrorCode = (typeof retryableCodes)[number] | (typeof finalCodes)[number];
+/** A code of the HTTP API, or `invalid_config` if no node has a trusted certificate and its URL's scheme. Except with `outcome_unknown` and `too_old`, the call executed nothing. */
+export type ErrorCode = (typeof retryableCodes)[number] | (typeof finalCodes)[number] | "invalid_config";
 
 export function isRetryableCode(code: unknown): boolean {
   return retryableCodes.some((known) => known === code);

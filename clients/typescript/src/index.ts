@@ -2,6 +2,7 @@ export { Client } from "./client.js";
 export type { CallOptions, CommandOptions, QueryOptions } from "./client.js";
 export { loadClusterFile } from "./cluster-file.js";
 export type { ClientConfig } from "./config.js";
+export { deriveCommandId } from "./derived-id.js";
 export type { Caller, CommandResponse, Outcome, Proof, QueryResponse, Receipt, Rejection } from "./documents.js";
 export { ProofError, QuorateError } from "./errors.js";
 export type { ErrorCode } from "./errors.js";

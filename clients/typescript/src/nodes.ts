@@ -1,5 +1,5 @@
 import { ServerClock } from "./clock.js";
-import { Connection } from "./connection.js";
+import { Connection, type HTTPResponse, type TransportFailure } from "./connection.js";
 
 const probeTimeoutMs = 1000;
 const probeIntervalMs = 250;
@@ -12,6 +12,8 @@ export interface Node {
   health: "ready" | "unready" | "unreachable";
   /** The performance.now() before which no probe starts. */
   nextProbeTime: number;
+  /** The performance.now() of the last attempt or probe, if that has failed for a misconfiguration. */
+  misconfigurationTime?: number | undefined;
 }
 
 /** Selects the node of each attempt, and samples the nodes' clocks. */
@@ -42,6 +44,15 @@ export class NodeSet {
   markUnreachable(node: Node): void {
     node.health = "unreachable";
     if (this.#nodes.some((other) => other.health !== "unreachable")) node.connection.cancelQueuedRequests();
+  }
+
+  recordOutcome(node: Node, outcome: HTTPResponse | TransportFailure): void {
+    node.misconfigurationTime = "error" in outcome && outcome.isMisconfiguration ? performance.now() : undefined;
+  }
+
+  /** One misconfigured node is an outage of that node. If all are, no retry can help. */
+  areAllMisconfiguredSince(startTime: number): boolean {
+    return this.#nodes.every((node) => (node.misconfigurationTime ?? -1) >= startTime);
   }
 
   /** The wall clock reveals a suspension of the machine, during which the monotonic clock stops. */
@@ -82,6 +93,7 @@ export class NodeSet {
   async #probeNode(node: Node): Promise<number | string> {
     node.nextProbeTime = Infinity;
     const outcome = await node.connection.sendRequest({ path: "/readyz", headers: {} }, probeTimeoutMs, true).outcome;
+    this.recordOutcome(node, outcome);
     node.nextProbeTime = performance.now() + probeIntervalMs;
     node.health = "error" in outcome ? "unreachable" : outcome.status === 200 ? "ready" : "unready";
     if ("error" in outcome) return `${node.connection.url}: ${outcome.error.message}`;

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { Client, Session } from "@nivara-health/quorate";
-import { Cluster, waitUntil } from "./cluster.js";
+import { Cluster } from "./cluster.js";
 import { extremeValues, moduleDirectory, type Counter } from "./fixture.js";
 
 const cluster = await Cluster.startCluster("--tls", "--module", moduleDirectory);
@@ -54,14 +54,11 @@ test("refusals have the codes of the HTTP API", async () => {
 test("nothing is sent to a node whose certificate has an unknown authority", async () => {
   const id = await client.createCommandId();
   const untrusting = new Client({ ...cluster.config, certificateAuthority: undefined });
-  let message = "";
-  // A short timeout may end during a handshake.
-  await waitUntil("the error names the certificate", async () => {
-    const error = await untrusting.submit("fixture", "add", { id: "r00/tls" }, { id, timeoutMs: 300 }).then(() => assert.fail("succeeded"), (failure) => failure);
-    assert.equal(error.code, "unavailable");
-    return /certificate/.test((message = error.message));
+  await assert.rejects(untrusting.submit("fixture", "add", { id: "r00/tls" }, { id }), {
+    code: "invalid_config", commandId: id, message: /nothing was executed.*https:\/\/127\.0\.0\.1.*certificate/,
   });
-  assert.match(message, /https:\/\/127\.0\.0\.1/);
+  const plaintext = new Client({ ...cluster.config, urls: cluster.config.urls.map((url) => url.replace("https", "http")) });
+  await assert.rejects(plaintext.submit("fixture", "add", { id: "r00/tls" }), { code: "invalid_config", message: /expects https/ });
 });
 
 test("command IDs follow the cluster's clock when the local clock is a day off", async (context) => {

@@ -59,7 +59,7 @@ func (a Answer) AffectsAllLines() bool {
 	refusal := unwrapCatalogRefusal(a.Err)
 	code := client.GetCode(refusal)
 	return code == client.CodeNotFound || code == client.CodeUnauthenticated || code == client.CodeSessionLost ||
-		code == client.CodeForbidden && !namesForeignTenant(refusal)
+		code == client.CodeInvalidConfig || code == client.CodeForbidden && !namesForeignTenant(refusal)
 }
 
 // namesForeignTenant reports whether err refuses a line for its tenant field, and not the token for its roles.

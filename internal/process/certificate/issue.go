@@ -19,6 +19,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -91,7 +92,7 @@ func Issue(directory, clusterID string, nodes []Node, validity time.Duration) er
 		if address := net.ParseIP(node.Host); address != nil {
 			template.IPAddresses = []net.IP{address}
 		} else {
-			template.DNSNames = []string{node.Host}
+			template.DNSNames = []string{strings.TrimSuffix(node.Host, ".")} // Most clients refuse a name with a trailing dot.
 		}
 		certificatePEM, keyPEM, err := createCertificate(template, validity, &authority)
 		if err != nil {
