@@ -80,6 +80,17 @@ func TestServiceCannotRepeatTheClaimOfATenantUnderAnotherProvider(t *testing.T) 
 	}
 }
 
+func TestServiceCannotRepeatATenantsClaimWithACorrectedDate(t *testing.T) {
+	f := newTenantFixture(t)
+	f.SetTime(f.parseDate("2027-12-01"))
+	require.Empty(t, f.callForProvider("second", true, "submit_claim", newDatedClaim("C1", "2027-06-05", 100)))
+	for _, date := range []string{"2027-06-03", "2027-06-07", "2027-06-04"} {
+		require.Empty(t, f.callForProvider("second", true, "replace_claim", newDatedClaim("C1", date, 100)))
+		require.Equal(t, "duplicate_claim", f.callForProvider(providerID, false, "submit_claim", newDatedClaim("C1", date, 100)), date)
+	}
+	require.Empty(t, f.callForProvider(providerID, false, "submit_claim", newDatedClaim("C1", "2027-06-02", 100)))
+}
+
 func TestLostPayoutOfATenantBarsItsIDOnlyUntilItsClaimIsStored(t *testing.T) {
 	f := newTenantFixture(t)
 	f.reportLostClaim(t)
@@ -93,8 +104,9 @@ func TestSharedClaimIDsFollowTheModelThroughExpiry(t *testing.T) {
 	type modelClaim struct {
 		id, provider         string
 		isTenant, isReversed bool
-		day                  int
-		cents                int64
+		// day is the latest of any revision.
+		day, currentDay int
+		cents           int64
 	}
 	for seed := range uint64(100) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newTenantFixture(t)
@@ -114,11 +126,12 @@ func TestSharedClaimIDsFollowTheModelThroughExpiry(t *testing.T) {
 				id: []string{"C1", "c1", "C10"}[random.IntN(3)], provider: tenantIDs[random.IntN(3)], isTenant: random.IntN(4) > 0,
 				day: floorDay + random.IntN(3), cents: 1 + random.Int64N(3),
 			}
+			request.currentDay = request.day
 			name, expectedCode := []string{"submit_claim", "submit_claim", "replace_claim", "reverse_claim"}[random.IntN(4)], ""
 			index := slices.IndexFunc(claims, func(stored *modelClaim) bool { return stored.id == request.id && stored.provider == request.provider })
 			switch {
 			case name == "submit_claim" && slices.ContainsFunc(claims, func(stored *modelClaim) bool {
-				isSameService := !stored.isReversed && stored.day == request.day && stored.cents == request.cents
+				isSameService := !stored.isReversed && (stored.day == request.day || stored.currentDay == request.day) && stored.cents == request.cents
 				return strings.EqualFold(stored.id, request.id) && (stored.provider == request.provider || !stored.isTenant || !request.isTenant && isSameService)
 			}):
 				expectedCode = "duplicate_claim"
@@ -131,7 +144,8 @@ func TestSharedClaimIDsFollowTheModelThroughExpiry(t *testing.T) {
 				expectedCode = "already_reversed"
 			case name == "replace_claim":
 				payableCents[request.provider] += request.cents - claims[index].cents
-				request.day, claims[index].cents = claims[index].day, request.cents
+				request.day = min(request.day, claims[index].day) // A later one can outlive the date in the payout's key.
+				claims[index].currentDay, claims[index].cents = request.day, request.cents
 			default:
 				payableCents[request.provider] -= claims[index].cents
 				claims[index].isReversed = true

@@ -25,6 +25,7 @@ The module needs protocol 4, so the simulator's expiry seeds that begin at proto
 **A later claim without a tenant.** The requests of that attack have the form of one claim that is sent twice under two providers, so only their content can tell them apart.
 The later claim is now a duplicate only if the tenant's is not reversed, and has its service date and billed total. To bar it, a tenant must know that claim in advance, and stay paid for it.
 A correction of both the provider and the content is paid beside the original unless that is reversed, as it already was between two tenants. `get_claim` without a provider prefers the claim without a tenant, or the service would read the tenant's.
+The first form of this rule compared the date that expiry uses, which is the latest of any revision. A claim whose date had been corrected to an earlier one was thus paid again; the model had never changed a date. The row now keeps both.
 An unused ID costs what it did: the new reads follow only a used ID or a summary's flag.
 
 | Rule for a tenant's claim and a later one without a tenant | Result |

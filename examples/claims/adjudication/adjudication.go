@@ -37,6 +37,8 @@ type Claim struct {
 	IsFromTenant bool `quorate:"10,is_from_tenant,optional"`
 	// SharedClaimID is the exact ID of a row of ClaimStore.SharedClaims, and is empty in any other row.
 	SharedClaimID string `quorate:"11,shared_claim_id,optional"`
+	// CorrectedEndUnixSeconds is the last second of this revision's service date if an earlier revision had a later one, and is otherwise 0.
+	CorrectedEndUnixSeconds int64 `quorate:"12,corrected_end_unix_seconds,optional"`
 }
 
 // Line is one billed procedure.

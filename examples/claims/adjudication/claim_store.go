@@ -69,7 +69,8 @@ func (c *Claim) isDuplicateOf(stored *Claim) bool {
 	if !stored.IsFromTenant || stored.ProviderID == c.ProviderID {
 		return true
 	}
-	return !c.IsFromTenant && !stored.IsReversed && stored.ServiceEndUnixSeconds == c.ServiceEndUnixSeconds && stored.BilledCents == c.BilledCents
+	isSameDate := c.ServiceEndUnixSeconds == stored.ServiceEndUnixSeconds || c.ServiceEndUnixSeconds == stored.CorrectedEndUnixSeconds
+	return !c.IsFromTenant && !stored.IsReversed && isSameDate && stored.BilledCents == c.BilledCents
 }
 
 // findSharedClaim returns nil unless isMatch accepts a shared claim with claimID in some letter case.
