@@ -15,9 +15,12 @@ import (
 var ErrRevocationUnarchived = errors.New("the nodes refuse the token, but the archive has not recorded that, " +
 	"so a restore with --keep-tokens may revive it; repeat the revocation once the archive works")
 
+// ErrRevocationIncomplete means that at least one node refuses a token, and that others may still accept it.
+var ErrRevocationIncomplete = errors.New("only some nodes have confirmed the revocation")
+
 // RevokeTokenEverywhere revokes a token through the control group. Unless more than half of the nodes then
-// confirm it, it tells each node. Its error names the nodes that may still accept the token, or is ErrRevocationUnarchived.
-// From protocol 6, each partition then holds the token's deferred work, as HoldCaller does.
+// confirm it, it tells each node. Its error then wraps ErrRevocationIncomplete and names the nodes that may still accept the token, or is ErrRevocationUnarchived.
+// From protocol 6, each partition holds the token's deferred work once the control group has the revocation. HoldCaller does not need that group.
 func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) error {
 	return c.revokeEverywhere(ctx, tokenID, "")
 }
@@ -53,7 +56,7 @@ func (c *Client) revokeEverywhere(ctx context.Context, tokenID, query string) er
 	}
 	status, err := c.GetStatus(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrRevocationIncomplete, err)
 	}
 	isOnMajority := revocation.Replicated && c.isRevokedOnMajority(ctx, status, tokenID)
 	if isOnMajority && !revocation.Unarchived {
@@ -76,7 +79,7 @@ func (c *Client) revokeEverywhere(ctx context.Context, tokenID, query string) er
 	}
 	requests.Wait()
 	if err := errors.Join(failures...); err != nil && !isOnMajority {
-		return err
+		return fmt.Errorf("%w: %w", ErrRevocationIncomplete, err)
 	} else if !isArchived.Load() {
 		return ErrRevocationUnarchived
 	}

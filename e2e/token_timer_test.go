@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,6 +64,29 @@ func init() {
 
 func main() {}
 `
+
+func TestRevocationWithoutTheControlGroupHoldsARecurringTimer(t *testing.T) {
+	c := startFeedCluster(t, localcluster.Options{NodeCount: 4, ReplicaCount: 1, PartitionCount: 4, ModuleDirectory: "../examples/transfers"})
+	deploySource(t, c.Cluster, recurringTimerSource)
+	secret, token, err := c.Client.CreateToken(t.Context(), client.TokenRequest{Name: "stolen", Roles: []string{"submit", "bank:treasurer"}})
+	require.NoError(t, err)
+	status, err := c.Client.GetStatus(t.Context())
+	require.NoError(t, err)
+	stoppedIDs := status.Control.Replicas[:len(status.Control.Replicas)-len(status.Control.Replicas)/2]
+	partition := slices.IndexFunc(status.Partitions, func(listed client.PartitionStatus) bool { return !slices.Contains(stoppedIDs, listed.Leader) })
+	holder, err := client.New(client.Config{URLs: []string{c.GetNode(status.Partitions[partition].Leader).URL}, Token: secret})
+	require.NoError(t, err)
+	defer holder.Close()
+	submitAccepted(t, holder, "recurring", "repeat", fmt.Sprintf(`{"id": "r%02d/T"}`, partition))
+	for _, nodeID := range stoppedIDs {
+		localcluster.KillNodes(c.GetNode(nodeID))
+	}
+
+	require.Contains(t, c.runCommand(1, "token", "revoke", token.ID, "--timeout", "8s").stderr, "may accept the token")
+	waitUntil(t, func() error {
+		return checkContains(c.runCommand(1, "status").stdout, "is held until 'quorate token release'")
+	})
+}
 
 func TestRevocationHoldsARecurringTimerThroughAColdStartAndARestore(t *testing.T) {
 	t.Parallel()

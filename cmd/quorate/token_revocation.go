@@ -25,20 +25,24 @@ func (c *tokenRevokeCommand) Run(ctx context.Context) error {
 			revoke = clusterClient.RevokeTokenKeepingWork
 		}
 		revocationErr := revoke(ctx, c.ID)
-		if revocationErr != nil && !errors.Is(revocationErr, client.ErrRevocationUnarchived) {
+		switch {
+		case revocationErr == nil || errors.Is(revocationErr, client.ErrRevocationUnarchived):
+			fmt.Printf("Revoked token %s.\n", c.ID)
+		case !errors.Is(revocationErr, client.ErrRevocationIncomplete):
 			return revocationErr
 		}
-		if fmt.Printf("Revoked token %s.\n", c.ID); c.KeepWork {
+		if c.KeepWork {
 			return revocationErr
 		}
 		if err := c.holdWork(ctx, clusterClient); err != nil {
-			return errors.Join(revocationErr, fmt.Errorf("the token is revoked, but the hold of its work is not confirmed, so repeat this command: %w", err))
+			return errors.Join(revocationErr, fmt.Errorf("the hold of the token's work is not confirmed, so repeat this command: %w", err))
 		}
 		return revocationErr
 	})
 }
 
 // holdWork repeats the hold that each leader logs by itself, to learn that it is in force and that a restore would keep it.
+// A leader learns of a revocation only from the control group, so without that group this is the only hold.
 func (c *tokenRevokeCommand) holdWork(ctx context.Context, clusterClient *client.Client) error {
 	process, err := clusterClient.GetProcess(ctx, "")
 	if err != nil {

@@ -106,7 +106,8 @@ func TestHeldJobsWaitAndTakeNoSlot(t *testing.T) {
 	require.Equal(t, "- 1", c.run("get:b/1:stolen get:b/1:other", "b/1"))
 	require.Contains(t, c.getJob("table/later/").Jobs[0].WaitingReason, "is held")
 	require.EqualValues(t, jobs.MaxRunCount, c.partitions[1].GetStatus().BlockedJobRunCount)
-	require.Len(t, c.listFailedSends(), 3, "those that have not begun")
+	require.EqualValues(t, 3, c.partitions[0].GetStatus().Sends.BlockedCount, "those that have not begun")
+	require.Empty(t, c.partitions[0].GetSends().ListFailedSends(nil).Sends, "no discard ends the timer of a run")
 	c.discardSends("script/table.control")
 
 	c.operate(0, wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, "table/j0/")

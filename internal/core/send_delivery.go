@@ -124,10 +124,8 @@ func (d *sendDeliverer) blockIfHeld(send *corepb.Send) bool {
 	return true
 }
 
-// isDiscarded is false for the timer of a job's next run, which only the job's cancellation ends.
 func (d *sendDeliverer) isDiscarded(send *corepb.Send) bool {
-	isJobTimer := send.JobControl != nil && send.JobControl.Start == nil && !send.JobControl.IsCancellation
-	return send.Failure != nil && !isJobTimer && d.sends.IsDiscarded(send.Command, send.Failure.FirstUnixNanos+1)
+	return send.Failure != nil && !sendqueue.IsJobTimer(send) && d.sends.IsDiscarded(send.Command, send.Failure.FirstUnixNanos+1)
 }
 
 func (d *sendDeliverer) deliverSend(send *corepb.Send) {

@@ -24,3 +24,10 @@
 **Wrong guess.** Holding callbacks too looked like the simpler rule. Then each revocation would stop the booking of payouts that the bank has made, until a release that also frees the timers.
 
 **Tests.** `internal/core/caller_hold_test.go`, `TestRevocationHoldsARecurringTimerThroughAColdStartAndARestore` in `e2e`, and the simulator's seeds with jobs, in which held work must still run once.
+
+**Two gaps of the first fix,** which a model tester found on real processes:
+
+- Without the control group, `token revoke` revoked the token on the running nodes, and returned its error before the hold. No leader had the revocation in its catalog, so the timers went on.
+  The command now holds the work after any revocation that one node has taken (`TestRevocationWithoutTheControlGroupHoldsARecurringTimer`).
+- `sends list` showed the next run of a held job, and `sends discard` succeeded without ending it, so the job ran after the release. Only `jobs list` shows it now (`TestHeldJobsWaitAndTakeNoSlot`).
+  A discard that cancels the job was not built: the same command is the remedy for an ID conflict, and would end the schedules of every held caller.

@@ -5,6 +5,7 @@ package jobs
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/contract/group"
@@ -109,7 +110,7 @@ func (o *Owner) ApplyControl(send *corepb.Send) {
 	case record.Status.IsPaused:
 		record.IsOverdue = true
 	case o.checkCaller(record.Specification) != nil:
-		o.Sends.BlockSend(send, o.checkCaller(record.Specification))
+		o.Sends.BlockSend(send, fmt.Errorf("a run in 'quorate jobs list' waits, because %w", o.checkCaller(record.Specification)))
 		return
 	case o.admitsRun(placement.ParseJobKey(control.Key)):
 		o.beginRun(record)

@@ -23,6 +23,11 @@ func listDiscardTargets(command *wire.Command) []string {
 	return []string{target, target + "/" + hex.EncodeToString(command.GetId())}
 }
 
+// IsJobTimer reports whether send begins a job's next run. Only the job's cancellation ends it, so no discard or list of sends has it.
+func IsJobTimer(send *corepb.Send) bool {
+	return send.JobControl != nil && send.JobControl.Start == nil && !send.JobControl.IsCancellation
+}
+
 func makeDiscardKey(target string) []byte { return append([]byte{state.DiscardPrefix}, target...) }
 
 // DiscardSends marks the sends to target that are blocked or have failed by now. Each is dropped
@@ -103,7 +108,7 @@ func (q *Queue) hasFailedSend(module string, id []byte, target string) (isFound 
 		if bytes.Equal(key[len(key)-state.CommandIDBytes:], id) {
 			send := &corepb.Send{}
 			q.store.DecodeRecord(key, value, send)
-			isFound = slices.Contains(listDiscardTargets(send.Command), target)
+			isFound = !IsJobTimer(send) && slices.Contains(listDiscardTargets(send.Command), target)
 		}
 		return !isFound
 	})

@@ -123,8 +123,8 @@ func (q *Queue) ListFailedSends(cursor []byte) *wire.FailedSendList {
 		}
 		recordCount, byteCount = recordCount+1, byteCount+len(value)
 		send := &corepb.Send{}
-		// A failed callback is listed with its intent.
-		if q.store.DecodeRecord(key, value, send); q.store.Err() == nil && len(send.IntentKey) == 0 {
+		// A failed callback is listed with its intent, and a held job with the jobs.
+		if q.store.DecodeRecord(key, value, send); q.store.Err() == nil && len(send.IntentKey) == 0 && !IsJobTimer(send) {
 			list.Sends = append(list.Sends, describeFailedSend(send, send.Command, send.DueUnixNanos))
 		}
 		return q.store.Err() == nil
