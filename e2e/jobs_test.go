@@ -34,10 +34,15 @@ func (c jobCluster) startJob(name, jobID, fields string) client.JobKey {
 	return client.JobKey{Module: "billing", Name: name, ID: jobID}
 }
 
-func (c jobCluster) waitForJob(key client.JobKey, isExpected func(client.Job) bool) (job client.Job) {
+func (c jobCluster) waitForJob(key client.JobKey, isExpected func(client.Job) bool) client.Job {
 	c.t.Helper()
-	waitUntil(c.t, func() (err error) {
-		if job, err = c.Client.GetJob(c.t.Context(), key); err == nil && (job.Run == nil || !isExpected(job)) {
+	return waitForJob(c.t, c.Client, key, isExpected)
+}
+
+func waitForJob(t *testing.T, connection *client.Client, key client.JobKey, isExpected func(client.Job) bool) (job client.Job) {
+	t.Helper()
+	waitUntil(t, func() (err error) {
+		if job, err = connection.GetJob(t.Context(), key); err == nil && (job.Run == nil || !isExpected(job)) {
 			return fmt.Errorf("the job is %+v, with the run %+v", job, job.Run)
 		}
 		return err

@@ -80,6 +80,7 @@ func TestMixedBuildsApplyEntriesOfProtocol5Alike(t *testing.T) {
 	cluster, connection := startDevBinary(t, installedPath, directory,
 		"--base-port", strconv.Itoa(reserveBasePort(t)), "--partitions", "4", "--dedup-retention", "1m")
 	load, expiry := startFeatureLoad(t, cluster, connection, released), startExpiryLoad(t, cluster, connection, released)
+	jobs := startJobLoad(t, cluster, connection, released)
 	runPhase := func(arguments ...string) {
 		cluster.runClientCommand(t, 0, arguments...)
 		for range burstsPerPhase {
@@ -101,7 +102,9 @@ func TestMixedBuildsApplyEntriesOfProtocol5Alike(t *testing.T) {
 	runPhase("feed", "disable")
 	runPhase("cluster", "restart")
 	require.NotZero(t, expiry.countExpiredRows(t), "only the leaders of the release begin deletions")
+	jobs.requireRevocationPausesJob(t)
 	runPhase("cluster", "finalize-upgrade")
+	jobs.requireEveryRunVisitsEveryRow(t)
 	expiry.requireAllRowsExpire(t)
 	cluster.runClientCommand(t, 0, "expiry", "stop", "purchases")
 	fixtureCluster{t, directory}.waitForArchive(connection)
