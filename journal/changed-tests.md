@@ -1248,3 +1248,22 @@ The restore tests had been changed to wait for a repeated search of lost deploym
 | Change | Reason |
 |---|---|
 | `TestRecordBeforeTheEndOfTheKeptHistoryBarsUntilItsLossIsAcknowledged` requires a receipt after the release, and no longer during the hold of the next cold start | That is the [cost of a fix](bugs/cold_start_hides_staged_deployment.md), so the test is weaker. `TestStagedVersionBarsDuringEachLaterHoldUntilADeployment` requires the refusal, and receipts after the hold and after a deployment. A second model has read that: it is weaker by exactly that refusal, which replaces a wrong answer. |
+
+## Atomic expiry, overdue visits, held callers and claim IDs
+
+A model that wrote none of these has read their diffs.
+
+| Change | Verdict |
+|---|---|
+| The tests of marks and rounds run at protocol 5 | Only their cluster's version differs. `atomic_expiry_test.go` has their cases for protocol 6, and the second judgement runs under both. |
+| The three expected failures of dependents are replaced | Their mechanism is gone. What an earlier release has left stays until a job deletes it, which has a test. |
+| A kept dependent keeps its owner, in the tests of `sdktest` and of claims from an earlier release | As strict: the counts are exact, and the `filing_limit` case is in the test of orphans. |
+| The simulator and the checker close the appeals before they require expiry | Stricter, since they also report a dependent without its owner. |
+| Seeds that stay at protocol 5 finalize before the expiry checks, and `TestNoPassRunsUntilTheUpgradeIsFinalized` goes from 5 to 6 | As strict: no pass runs below 6, and both require that. |
+| `openapi.test.ts` omits the routes of jobs | As strict for every handler. |
+| The test of a dropped visit runs at protocol 5, and `TestFailingVisitOutlivesItsRunAndCommitsOnce` replaces the one in `billing` | The first is unchanged, and the second is stricter. |
+| The simulator's `verifyRun` allows visits after a completion | Only for the job `pay`. The permanent rows and the failures of a run that was not cancelled are still exact. |
+| The recurring timer's expected failure is a normal test | Stricter. |
+| `TestRevocationHoldsOnlyTheJobsOfItsToken` no longer expects a pause | **Weaker:** the command still pauses jobs before `finalize-upgrade`, and nothing tested that. The test of mixed builds does now. |
+| `TestSharedClaimIDsFollowTheModelThroughExpiry` has the new duplicate rule | It never changed a date, and [hid a second payment](bugs/tenant_squats_ids.md). It does now. |
+| `TestHeldJobsWaitAndTakeNoSlot` counts the blocked timers in the status, and requires that none is listed | That follows [a fix](bugs/revoked_token_keeps_timers.md) by this reader, so it has had no second one. |
