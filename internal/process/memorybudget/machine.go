@@ -32,8 +32,8 @@ func readMachineMemory() machineMemory {
 	return machineMemory{}
 }
 
-// SelectCacheScale returns the node's cache_scale if that is set. The default is 1 on a loopback address. Otherwise
-// it divides three quarters of the machine's memory, or of the cgroup's limit, among the cluster's nodes on this host.
+// SelectCacheScale returns the node's cache_scale if that is set. The default is 1 on a loopback address, and if IsCollectorTuned,
+// since nothing then shrinks the caches. Otherwise it divides three quarters of the machine's memory, or of the cgroup's limit, among the cluster's nodes on this host.
 func SelectCacheScale(node *config.Node, logger *slog.Logger) int {
 	scale := node.CacheScale
 	if scale == 0 {
@@ -51,7 +51,7 @@ func SelectCacheScale(node *config.Node, logger *slog.Logger) int {
 
 func computeCacheScale(node *config.Node, usableBytes int64) int {
 	nodeCount, isLoopback := node.CountNodesOnHost()
-	if isLoopback {
+	if isLoopback || IsCollectorTuned() {
 		return 1
 	}
 	shareBytes := (usableBytes - usableBytes/systemDivisor) / int64(nodeCount)

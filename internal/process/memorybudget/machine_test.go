@@ -21,6 +21,8 @@ func newNodeConfig(hosts ...string) *config.Node {
 }
 
 func TestDefaultBudgetIsAShareOfTheMachine(t *testing.T) {
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
 	for _, testCase := range []struct {
 		hosts         []string
 		memoryGiB     int64
@@ -56,4 +58,16 @@ func TestBudgetShrinksWhileTheMachineIsShort(t *testing.T) {
 	require.EqualValues(t, 9<<30, machineMemory{32 << 30, 1 << 30}.limitBudget(budgetBytes, residentBytes))
 	require.EqualValues(t, baseBudgetBytes, machineMemory{32 << 30, 0}.limitBudget(budgetBytes, 1<<30))
 	require.EqualValues(t, budgetBytes, machineMemory{}.limitBudget(budgetBytes, residentBytes))
+}
+
+func TestTunedCollectorKeepsTheSmallestDefault(t *testing.T) {
+	for name, value := range map[string]string{"GOMEMLIMIT": "2GiB", "GOGC": "400"} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv(name, value)
+			node := newNodeConfig("a.test")
+			require.Equal(t, 1, computeCacheScale(node, 32<<30))
+			node.CacheScale = 5
+			require.Equal(t, 5, SelectCacheScale(node, slog.New(slog.DiscardHandler)))
+		})
+	}
 }
