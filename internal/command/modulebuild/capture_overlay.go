@@ -28,6 +28,8 @@ func formatWrapper(packagePath string, capture hazard.Capture) (prefix, suffix s
 		return "quorateStateWalk.Keep(", suffix + ")"
 	case hazard.OnceCapture:
 		return fmt.Sprintf("quorateStateWalk.%s(%q, %q, ", capture.Name, packagePath, "sync."+capture.Name), ")"
+	case hazard.SingleUseCapture:
+		return fmt.Sprintf("quorateStateWalk.SingleUse(%q, %q, ", packagePath, capture.Name), ")"
 	case hazard.AddressCapture:
 		return fmt.Sprintf("quorateStateWalk.CaptureValue(%q, %q, &", packagePath, capture.Name), ")"
 	default:
@@ -36,9 +38,9 @@ func formatWrapper(packagePath string, capture hazard.Capture) (prefix, suffix s
 }
 
 // addCaptureSources adds the files of current that have a capture.
-func (r *hazardReport) addCaptureSources(generated *overlay, current sourcePackage, stateWalkPath string) error {
+func (r *hazardReport) addCaptureSources(generated *overlay, current sourcePackage) error {
 	insertionsByFile := map[*token.File][]insertion{}
-	for _, capture := range current.checked.FindCaptures() {
+	for _, capture := range current.checked.FindCaptures(r.standardPaths) {
 		file := r.positions.File(capture.Expression.Pos())
 		prefix, suffix := formatWrapper(current.ImportPath, capture)
 		// At one offset, an enclosing capture opens first and closes last.

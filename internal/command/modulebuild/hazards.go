@@ -28,6 +28,7 @@ type hazardReport struct {
 	// sourcePackages are those outside the standard library and the SDK. The main package is the last.
 	sourcePackages   []sourcePackage
 	sdkPaths         []string
+	standardPaths    []string
 	positions        *token.FileSet
 	instructionLimit uint64
 }
@@ -52,6 +53,9 @@ func analyzeHazards(ctx context.Context, directory string) (*hazardReport, error
 	for _, current := range listed {
 		if current.isSDK() {
 			report.sdkPaths = append(report.sdkPaths, current.ImportPath)
+		}
+		if current.Standard {
+			report.standardPaths = append(report.standardPaths, current.ImportPath)
 		}
 		if current.Standard || current.isSDK() {
 			imports.exportFiles[current.ImportPath] = current.Export

@@ -5,8 +5,10 @@ package modulebuild
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"go/version"
+	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -25,7 +27,11 @@ const (
 	oldestLanguageVersion = "go1.18"
 )
 
-var assemblySymbolPattern = regexp.MustCompile(`(?m)^\s*(TEXT|DATA|GLOBL)\s`)
+var (
+	assemblySymbolPattern = regexp.MustCompile(`(?m)^\s*(TEXT|DATA|GLOBL)\s`)
+	// vendoredVersionPattern matches the path and the language version of a Go module in vendor/modules.txt.
+	vendoredVersionPattern = regexp.MustCompile(`(?m)^# (\S+) .*\n## .*\bgo (\S+)`)
+)
 
 // overlay holds the files that the go command sees in place of those on disk, by their paths.
 type overlay struct {
@@ -41,13 +47,18 @@ func (p *goPackage) isDownloaded() bool {
 	return !p.Module.Main && p.Module.Dir != "" && (p.Module.Replace == nil || p.Module.Replace.Version != "")
 }
 
-// relocateDependencies moves each downloaded Go module, with its entries of o.sources, below the Go module of the last of packages.
-func (o *overlay) relocateDependencies(packages []sourcePackage) error {
-	mainModule := packages[len(packages)-1].Module
-	downloaded := slices.DeleteFunc(slices.Clone(packages), func(current sourcePackage) bool { return !current.isDownloaded() })
-	if len(downloaded) == 0 {
-		return nil
+// formatGoMod returns a go.mod without requirements. goVersion may be empty.
+func formatGoMod(modulePath, goVersion string) string {
+	if goVersion == "" {
+		return fmt.Sprintf("module %s\n", modulePath)
 	}
+	return fmt.Sprintf("module %s\n\ngo %s\n", modulePath, goVersion)
+}
+
+// rewriteGoMod makes the Go module of the last of packages require one with stateWalkSources, and take its dependencies from the overlay.
+func (o *overlay) rewriteGoMod(packages []sourcePackage, stateWalkSources map[string]string) error {
+	const stateWalkVersion, stateWalkDirectory = "v0.0.0", "./" + dependencyDirectory + "/" + stateWalkPath
+	mainModule := packages[len(packages)-1].Module
 	content, err := os.ReadFile(mainModule.GoMod)
 	if err != nil {
 		return err
@@ -56,7 +67,48 @@ func (o *overlay) relocateDependencies(packages []sourcePackage) error {
 	if err != nil {
 		return err
 	}
-	for _, current := range downloaded {
+	if err := errors.Join(o.replaceVendoredModules(goMod, mainModule.Dir), o.relocateDependencies(goMod, packages)); err != nil {
+		return err
+	}
+	for name, source := range stateWalkSources {
+		o.sources[filepath.Join(mainModule.Dir, stateWalkDirectory, name)] = source
+	}
+	goMod.AddNewRequire(stateWalkPath, stateWalkVersion, false)
+	err = goMod.AddReplace(stateWalkPath, stateWalkVersion, stateWalkDirectory, "")
+	o.sources[mainModule.GoMod] = string(modfile.Format(goMod.Syntax))
+	return err
+}
+
+// replaceVendoredModules makes the copies in the vendor directory, if there is one, the replacements of all requirements.
+// The go command would refuse the further requirement otherwise, and it reads no overlay of modules.txt.
+func (o *overlay) replaceVendoredModules(goMod *modfile.File, mainDirectory string) error {
+	vendorList, err := os.ReadFile(filepath.Join(mainDirectory, "vendor", "modules.txt"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	goVersions := map[string]string{}
+	for _, match := range vendoredVersionPattern.FindAllStringSubmatch(string(vendorList), -1) {
+		goVersions[match[1]] = match[2]
+	}
+	for _, requirement := range goMod.Require {
+		modulePath := requirement.Mod.Path
+		o.sources[filepath.Join(mainDirectory, "vendor", modulePath, "go.mod")] = formatGoMod(modulePath, goVersions[modulePath])
+		if err := goMod.AddReplace(modulePath, requirement.Mod.Version, "./vendor/"+modulePath, ""); err != nil {
+			return fmt.Errorf("replace %s: %w", modulePath, err)
+		}
+	}
+	return nil
+}
+
+// relocateDependencies moves each downloaded Go module, with its entries of o.sources, below goMod, which is that of the last of packages.
+func (o *overlay) relocateDependencies(goMod *modfile.File, packages []sourcePackage) error {
+	mainModule := packages[len(packages)-1].Module
+	for _, current := range packages {
+		if !current.isDownloaded() {
+			continue
+		}
 		// The suffix keeps a Go module out of the directory of another, whose path is a prefix of its own.
 		replacement := "./" + path.Join(dependencyDirectory, current.Module.Path) + "_module"
 		if err := goMod.AddReplace(current.Module.Path, current.Module.Version, replacement, ""); err != nil {
@@ -78,7 +130,6 @@ func (o *overlay) relocateDependencies(packages []sourcePackage) error {
 			}
 		}
 	}
-	o.sources[mainModule.GoMod] = string(modfile.Format(goMod.Syntax))
 	return nil
 }
 
@@ -106,7 +157,8 @@ func (o *overlay) omitAssemblyFiles(current *goPackage) error {
 }
 
 // listBuildFlags returns the further arguments of "go build".
-func (o *overlay) listBuildFlags() (flags []string) {
+func (o *overlay) listBuildFlags() []string {
+	flags := []string{"-mod=readonly"} // See replaceVendoredModules.
 	for _, importPath := range slices.Sorted(maps.Keys(o.compilerFlags)) {
 		flags = append(flags, "-gcflags="+importPath+"="+strings.TrimSpace(o.compilerFlags[importPath]))
 	}

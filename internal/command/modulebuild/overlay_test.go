@@ -67,3 +67,22 @@ func TestSandboxChecksTheStateOfADownloadedDependency(t *testing.T) {
 	}
 	require.True(t, bytes.Equal(artifacts[0], artifacts[1]), "the code hash depends on the directory")
 }
+
+func TestDependencyIsCheckedInAGoModuleWithAnInternalPath(t *testing.T) {
+	publishCounterLibrary(t)
+	directory := writeKeyedModule(t, counterLibraryPath+"/counter", "", "counter.Advance(); return counter.Prefix")
+	for _, arguments := range [][]string{
+		{"mod", "edit", "-module", "example.com/payer/internal/claims"}, {"get", "-modcacherw", counterLibraryPath + "/counter@v1.0.0"},
+	} {
+		_, err := runGo(t.Context(), directory, arguments...)
+		require.NoError(t, err)
+	}
+	const expectedError = "handler changed the package-level state " + counterLibraryPath + "/counter.last"
+	_, _, err := BuildAndReplayTests(t.Context(), directory)
+	require.ErrorContains(t, err, expectedError)
+
+	_, err = runGo(t.Context(), directory, "mod", "vendor")
+	require.NoError(t, err)
+	_, _, err = BuildAndReplayTests(t.Context(), directory)
+	require.ErrorContains(t, err, expectedError)
+}

@@ -1,6 +1,6 @@
 package modulebuild
 
-// The build adds package statewalk to the author's Go module, and to each package outside the standard library and the SDK
+// The build adds package statewalk to the dependencies of the author's Go module, and to each package outside the standard library and the SDK
 // a file that registers the package's variables.
 
 import (
@@ -8,13 +8,17 @@ import (
 	"fmt"
 	"go/types"
 	"io/fs"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
 )
 
 const (
-	stateWalkDirectory = "quorate_statewalk"
+	// stateWalkPath is not below the author's Go module, where a path element "internal" would hide it from the dependencies.
+	stateWalkPath = "quorate.invalid/statewalk"
+	// stateWalkGoVersion is the language version of its sources. The SDK requires a later one.
+	stateWalkGoVersion = "1.23"
 	registrationSource = `package %s
 
 import quorateStateWalk %q
@@ -34,9 +38,9 @@ func readStateWalkSources() map[string]string {
 	sources := map[string]string{}
 	// An embedded file cannot fail to be read.
 	paths, _ := fs.Glob(stateWalkFiles, "statewalk/*.go")
-	for _, path := range paths {
-		content, _ := stateWalkFiles.ReadFile(path)
-		sources[filepath.Base(path)] = string(content)
+	for _, name := range paths {
+		content, _ := stateWalkFiles.ReadFile(name)
+		sources[path.Base(name)] = string(content)
 	}
 	return sources
 }
@@ -52,8 +56,6 @@ func (r *hazardReport) generateOverlay() (*overlay, error) {
 	if slices.ContainsFunc(r.sourcePackages, func(current sourcePackage) bool { return len(current.GoFiles) == 0 }) || len(r.sourcePackages) == 0 {
 		return generated, nil // The compiler reports the missing package.
 	}
-	main := r.sourcePackages[len(r.sourcePackages)-1]
-	stateWalkPath := main.Module.Path + "/" + stateWalkDirectory
 	for _, current := range r.sourcePackages {
 		var visits strings.Builder
 		for _, name := range current.checked.Types.Scope().Names() {
@@ -66,16 +68,14 @@ func (r *hazardReport) generateOverlay() (*overlay, error) {
 			source += "\nfunc init() { quorateStateWalk.EndCaptures() }\n"
 		}
 		generated.sources[filepath.Join(current.Dir, current.getRegistrationName())] = source
-		if err := r.addCaptureSources(generated, current, stateWalkPath); err != nil {
+		if err := r.addCaptureSources(generated, current); err != nil {
 			return nil, err
 		}
 	}
 	sources := readStateWalkSources()
 	sources["exempt.go"] = fmt.Sprintf("package statewalk\n\nfunc init() { ExemptPaths = %#v }\n", r.listExemptPaths())
-	for name, source := range sources {
-		generated.sources[filepath.Join(main.Module.Dir, stateWalkDirectory, name)] = source
-	}
-	return generated, generated.relocateDependencies(r.sourcePackages)
+	sources["go.mod"] = formatGoMod(stateWalkPath, stateWalkGoVersion)
+	return generated, generated.rewriteGoMod(r.sourcePackages, sources)
 }
 
 // listExemptPaths returns the packages whose state the sandbox does not check.

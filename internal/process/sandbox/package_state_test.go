@@ -33,6 +33,8 @@ func TestRunThatChangesPackageStateIsRejected(t *testing.T) {
 		".lazyHolder": {"beside_once"}, ".once": {"once"}, ".sync.OnceValue": {"once_value", "once_result"}, ".tokens": {"channel"},
 		".current": {"atomic_pointer"}, ".registry": {"sync_map"}, ".digest": {"hash"}, ".embedding": {"embedded_receiver"}, ".holder": {"value_receiver"},
 		".late": {"dynamic_creator"}, ".shared": {"shared_creator"}, ".captured": {"captured"}, ".service": {"receiver"}, ".sharedService": {"variable_receiver"},
+		".slices.Values": {"slice_iterator"}, ".maps.Values": {"map_iterator"}, ".strings.Lines": {"single_use"},
+		".valueContext": {"context_value"}, ".logger": {"logger_output"},
 	} {
 		for _, name := range names {
 			checked, unchecked := runStateFunction(t, name, true), runStateFunction(t, name, false)
@@ -48,7 +50,7 @@ func TestRunThatChangesPackageStateIsRejected(t *testing.T) {
 func TestRunThatLeavesCheckedStateUnchangedIsAccepted(t *testing.T) {
 	for _, name := range []string{
 		"computed_index", "template_copy", "clone", "append", "undone_write", "collection", "exempted_package", "initialized_once", "semaphore", "local_closure", "standard_library",
-		"captured_constant",
+		"captured_constant", "iteration", "child_context",
 	} {
 		assert.Nil(t, runStateFunction(t, name, true).Rejection, name)
 	}

@@ -2,11 +2,20 @@ package hazard
 
 // The variables of a closure and the receiver of a method value have no type at run time, so the sandbox's check cannot find them
 // from a package-level variable. Each expression that creates such a function therefore registers them. This file finds those expressions.
+// The standard library is not rewritten, so a call that receives one of its closures registers the operands instead.
 
 import (
 	"go/ast"
 	"go/types"
+	"regexp"
 	"slices"
+)
+
+var (
+	// singleUsePattern matches the standard functions whose iterator keeps its offset.
+	singleUsePattern = regexp.MustCompile(`^(strings|bytes)\.(Lines|SplitSeq|SplitAfterSeq)$`)
+	// iteratorConsumerPattern matches those that have finished with an iterator when they return.
+	iteratorConsumerPattern = regexp.MustCompile(`^(slices\.(Collect|AppendSeq|Sorted\w*)|maps\.(Collect|Insert))$`)
 )
 
 // CaptureKind classifies a Capture.
@@ -15,12 +24,14 @@ type CaptureKind int
 const (
 	// ClosureCapture is a function literal with Variables.
 	ClosureCapture CaptureKind = iota
-	// ValueCapture is the operand of a method value, which keeps a copy of it.
+	// ValueCapture is the operand of a method value or of a standard function that returns a closure, which keeps a copy of it.
 	ValueCapture
 	// AddressCapture is the operand of a method value, which keeps its address.
 	AddressCapture
 	// OnceCapture is a call of sync.OnceFunc, sync.OnceValue or sync.OnceValues.
 	OnceCapture
+	// SingleUseCapture is a call that matches singleUsePattern.
+	SingleUseCapture
 )
 
 // Capture is an expression whose value may keep state.
@@ -28,20 +39,23 @@ type Capture struct {
 	Kind       CaptureKind
 	Expression ast.Expr
 	Variables  []*types.Var
-	// Name is that of an operand's type, or of the function of package sync.
+	// Name is that of an operand's type, or of the standard function.
 	Name string
 }
 
 // FindCaptures returns every capture of the package, an enclosing one first. Which of them initialization evaluates shows only when it runs.
-func (p *Package) FindCaptures() (captures []Capture) {
+func (p *Package) FindCaptures(standardPaths []string) (captures []Capture) {
+	// isCalled marks the expressions whose function is used at once, and not kept.
 	isCalled := map[ast.Expr]bool{}
 	for _, file := range p.Files {
 		for node := range ast.Preorder(file) {
 			switch node := node.(type) {
+			case *ast.RangeStmt:
+				isCalled[ast.Unparen(node.X)] = true
 			case *ast.CallExpr:
 				isCalled[ast.Unparen(node.Fun)] = true
-				if p.isOnceCall(node) {
-					captures = append(captures, Capture{Kind: OnceCapture, Expression: node, Name: p.getCallee(node).Name()})
+				if callee := p.getCallee(node); callee != nil && slices.Contains(standardPaths, getPackagePath(callee)) {
+					captures = append(captures, p.describeStandardCall(node, isCalled)...)
 				}
 			case *ast.SelectorExpr:
 				if capture, isBound := p.describeReceiver(node); isBound && !isCalled[node] {
@@ -55,6 +69,39 @@ func (p *Package) FindCaptures() (captures []Capture) {
 		}
 	}
 	return captures
+}
+
+// describeStandardCall returns the captures of call, and adds to isCalled the iterators that it only consumes.
+func (p *Package) describeStandardCall(call *ast.CallExpr, isCalled map[ast.Expr]bool) (captures []Capture) {
+	callee := p.getCallee(call)
+	switch name := formatName(callee); {
+	case p.isOnceCall(call):
+		return []Capture{{Kind: OnceCapture, Expression: call, Name: callee.Name()}}
+	case iteratorConsumerPattern.MatchString(name):
+		for _, argument := range call.Args {
+			if _, isCall := ast.Unparen(argument).(*ast.CallExpr); isCall {
+				isCalled[ast.Unparen(argument)] = true
+			}
+		}
+	case isCalled[call]:
+	case singleUsePattern.MatchString(name):
+		return []Capture{{Kind: SingleUseCapture, Expression: call, Name: name}}
+	case callee.Signature().Results().Len() == 1 && isFunctionType(callee.Signature().Results().At(0).Type()):
+		for _, argument := range call.Args {
+			// A function has registered its own captures, and a tuple cannot be wrapped.
+			switch argumentType := p.Info.TypeOf(argument); types.Unalias(argumentType).(type) {
+			case nil, *types.Basic, *types.Signature, *types.Tuple:
+			default:
+				captures = append(captures, Capture{Kind: ValueCapture, Expression: argument, Name: name})
+			}
+		}
+	}
+	return captures
+}
+
+func isFunctionType(valueType types.Type) bool {
+	_, isFunction := valueType.Underlying().(*types.Signature)
+	return isFunction
 }
 
 func (p *Package) listCapturedVariables(literal *ast.FuncLit) (variables []*types.Var) {

@@ -5,6 +5,7 @@ package statewalk
 // The build wraps each expression that creates a closure or a method value in one of these functions, which return their operand.
 
 import (
+	"iter"
 	"reflect"
 	"runtime"
 	"unsafe"
@@ -84,6 +85,12 @@ func OnceValue[T any](packagePath, name string, function func() T) func() T {
 func OnceFunc(packagePath, name string, function func()) func() {
 	wrapped := OnceValue(packagePath, name, func() bool { function(); return true })
 	return func() { wrapped() }
+}
+
+// SingleUse adds to the state how often sequence has been used, which stands for the offset that it keeps in a closure of the standard library.
+func SingleUse[T any](packagePath, name string, sequence iter.Seq[T]) iter.Seq[T] {
+	useCount := CaptureValue(packagePath, name, new(int))
+	return func(yield func(T) bool) { *useCount++; sequence(yield) }
 }
 
 // visitCaptures visits the captures of the exempt packages, or those of the others.

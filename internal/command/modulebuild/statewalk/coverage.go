@@ -18,24 +18,35 @@ var ExemptPaths []string
 
 // statelessNames lists the standard packages and types whose structs change by themselves, without an effect on a later result.
 var statelessNames = []string{
-	"context", "html/template", "internal/abi", "log", "log/slog", "os", "reflect", "regexp", "runtime", "text/template",
-	"strings.Replacer", "sync.Pool", "time.Location",
+	"html/template", "internal/abi", "os", "reflect", "regexp", "runtime", "text/template", "strings.Replacer", "sync.Pool", "time.Location",
 }
+
+// holderPaths lists further such packages, whose interfaces hold values of the module, such as that of a context or the writer of a logger.
+var holderPaths = []string{"context", "log", "log/slog"}
 
 func isExemptPackage(packagePath string) bool { return slices.Contains(ExemptPaths, packagePath) }
 
-// isOmittedStruct reports whether the walk skips the values of structType. An unexported field names the package that has declared
-// the struct, also if another one has defined a type from it.
-func isOmittedStruct(structType reflect.Type) bool {
-	path := structType.PkgPath()
-	if structType == reflect.TypeFor[reflect.Value]() {
-		return false
+// listCheckedFields returns the fields of structType that the walk follows.
+func listCheckedFields(structType reflect.Type) []reflect.StructField {
+	fields := slices.Collect(structType.Fields())
+	switch {
+	case isDeclaredIn(structType, ExemptPaths), isDeclaredIn(structType, statelessNames) && structType != reflect.TypeFor[reflect.Value]():
+		return nil
+	case isDeclaredIn(structType, holderPaths):
+		return slices.DeleteFunc(fields, func(field reflect.StructField) bool { return field.Type.Kind() != reflect.Interface })
 	}
-	if isExemptPackage(path) || slices.Contains(statelessNames, path) || slices.Contains(statelessNames, path+"."+structType.Name()) {
+	return fields
+}
+
+// isDeclaredIn reports whether names has structType or its package. An unexported field names the package that has declared
+// the struct, also if another one has defined a type from it.
+func isDeclaredIn(structType reflect.Type, names []string) bool {
+	path := structType.PkgPath()
+	if slices.Contains(names, path) || slices.Contains(names, path+"."+structType.Name()) {
 		return true
 	}
 	for field := range structType.Fields() {
-		if field.PkgPath != path && path != "" && (isExemptPackage(field.PkgPath) || slices.Contains(statelessNames, field.PkgPath)) {
+		if field.PkgPath != path && path != "" && slices.Contains(names, field.PkgPath) {
 			return true
 		}
 	}

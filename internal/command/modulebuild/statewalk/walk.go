@@ -5,10 +5,10 @@
 // The sandbox resets a module's memory after each run, so a write to package state would be lost without an error, although
 // "go test" keeps it. The sandbox therefore rejects a run that leaves any of the listed memory changed.
 //
-// The build adds this package to the author's Go module, so it works with every version of the SDK. It gives each package
-// outside the standard library and the SDK a file that registers its variables, and makes each closure and method value
-// register what it captures. The sandbox calls the export once, after capturing the memory image, so no run sees its allocations.
-// The walk follows types from those roots.
+// The build adds this package as a Go module of its own, so it works with every version of the SDK. It gives each package
+// outside the standard library and the SDK a file that registers its variables, and makes each closure, method value and
+// standard iterator register what it captures. The sandbox calls the export once, after capturing the memory image,
+// so no run sees its allocations. The walk follows types from those roots.
 //
 // The invariant is that all memory which a root refers to is listed, with two exceptions: that of a package which
 // //quorate:allow-reset names, and the standard library's caches (coverage.go). Memory without a type cannot be followed,
@@ -20,7 +20,6 @@ package statewalk
 import (
 	"reflect"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"unsafe"
@@ -207,13 +206,13 @@ func (w *Walker) addGroupRanges(header *mapHeader, groupSize uintptr) {
 	}
 }
 
-// listFields returns nothing for a struct that the walk omits.
+// listFields caches listCheckedFields.
 func (w *Walker) listFields(structType reflect.Type) []reflect.StructField {
 	fields, isCached := w.fieldLists[structType]
-	if !isCached && !isOmittedStruct(structType) {
-		fields = slices.Collect(structType.Fields())
+	if !isCached {
+		fields = listCheckedFields(structType)
+		w.fieldLists[structType] = fields
 	}
-	w.fieldLists[structType] = fields
 	return fields
 }
 

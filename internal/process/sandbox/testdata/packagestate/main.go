@@ -4,8 +4,11 @@
 package main
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
+	"log"
+	"maps"
 	"math/big"
 	"math/rand/v2"
 	"net/url"
@@ -129,7 +132,20 @@ var (
 	creators              = []func() func(){func() func() { late := 0; return func() { *getAlias(&late)++ } }}
 )
 
+// Only closures and structs of the standard library refer to this state.
+var (
+	listedNodes  = slices.Values([]*node{{}})
+	mappedNodes  = maps.Values(newFees())
+	lines        = strings.Lines("a\nb\n")
+	valueContext = context.WithValue(context.Background(), node{}, new(node))
+	logger       = log.New(new(strings.Builder), "", 0)
+	// The iterators have ended, so the values that cannot be checked are no state.
+	valueNames = slices.Sorted(maps.Keys(map[string]reflect.Value{"a": reflect.ValueOf(1)}))
+)
+
 func init() {
+	for range slices.Values([]reflect.Value{reflect.ValueOf(valueNames)}) {
+	}
 	initializedOnce.Do(func() {})
 	getUsedNode()
 	tokens <- 1
@@ -201,6 +217,11 @@ var functions = map[string]func(){
 	"value_receiver":    holder{new(node)}.advance,
 	"dynamic_creator":   creators[0](),
 	"shared_creator":    newSharedFunction(),
+	"slice_iterator":    func() { slices.Collect(listedNodes)[0].advance() },
+	"map_iterator":      func() { slices.Collect(mappedNodes)[0].advance() },
+	"single_use":        func() { _ = slices.Collect(lines) },
+	"context_value":     func() { valueContext.Value(node{}).(*node).advance() },
+	"logger_output":     func() { logger.Print("a") },
 
 	"captured_constant": newScratchFunction(make([]int, 2, 3)...),
 	"computed_index":    func() { rows := [][]int{spare, {1}}; rows[len(rows)-1][0]++ },
@@ -212,6 +233,8 @@ var functions = map[string]func(){
 	"initialized_once":  func() { getAlias(&initializedOnce).Do(func() {}); getAlias(getUsedNode)() },
 	"semaphore":         func() { semaphore <- struct{}{}; <-semaphore },
 	"local_closure":     func() { newSharedFunction()() },
+	"iteration":         func() { _, _ = slices.Collect(listedNodes), slices.Collect(getAlias(strings.SplitSeq("a b", " "))) },
+	"child_context":     func() { child, cancel := context.WithCancel(valueContext); cancel(); <-child.Done(); log.Print("a") },
 	"template_copy": func() {
 		copied := template
 		if copied.counts == nil {
