@@ -200,6 +200,11 @@ func (m *Model) IsCovered(memberID, date string) bool {
 	return m.members[memberID].findPeriod(date).overlapsDates(date, date)
 }
 
+// GetStartMonth returns the first month of an enrolled member's plan year at date.
+func (m *Model) GetStartMonth(memberID, date string) time.Month {
+	return m.members[memberID].findPeriod(date).getStartMonth()
+}
+
 // GetTotals returns an enrolled member's totals for the plan year of date.
 func (m *Model) GetTotals(memberID, date string) (sum Totals) {
 	enrolled := m.members[memberID]

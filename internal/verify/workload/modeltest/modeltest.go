@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	// dayCount days from the start of 2020 precede the harness's clock.
 	dayCount = 1200
 	memberID = "M"
+	// exactTotalsOutcome counts the comparisons of compareDatedTotals that permit only one value.
+	exactTotalsOutcome = "check_eligibility exact"
 )
 
 // Modules holds the harnesses of the packages adjudication, eligibility and payout, which may be the same.
@@ -36,6 +39,8 @@ type comparison struct {
 	model  *model.Model
 	// revisions counts the accepted replacements by claim ID.
 	revisions map[string]int64
+	// shares is keyed by the claim ID in upper case.
+	shares map[string]*datedShare
 	// outcomeCounts is keyed by a handler's name, a space and the rejection code.
 	outcomeCounts map[string]int
 }
@@ -48,7 +53,7 @@ func CompareWithModel(t *testing.T, createModules func(*testing.T) Modules) {
 			c := comparison{
 				Modules: createModules(t), t: t, random: rand.New(rand.NewPCG(seed, 0)),
 				model:     model.New(model.FeeSchedule{"36415": 300}),
-				revisions: map[string]int64{}, outcomeCounts: outcomeCounts,
+				revisions: map[string]int64{}, shares: map[string]*datedShare{}, outcomeCounts: outcomeCounts,
 			}
 			c.runCommands()
 		})
@@ -57,7 +62,7 @@ func CompareWithModel(t *testing.T, createModules func(*testing.T) Modules) {
 		for _, outcome := range []string{
 			"renew_member ", "renew_member invalid_claim", "update_member ", "update_member invalid_claim",
 			"replace_claim ", "replace_claim not_covered", "replace_claim unknown_claim", "replace_claim already_reversed",
-			"replace_claim unknown_procedure", "submit_claim invalid_claim", "reverse_claim ",
+			"replace_claim unknown_procedure", "submit_claim invalid_claim", "reverse_claim ", exactTotalsOutcome,
 		} {
 			require.Greater(t, outcomeCounts[outcome], 20, "too few commands have the outcome %q", outcome)
 		}
@@ -99,6 +104,7 @@ func (c *comparison) runCommands() {
 		default:
 			c.adjudicateClaim(chooseValue(c, "submit_claim", "replace_claim"))
 		}
+		c.compareDatedTotals()
 		c.compareTotals()
 	}
 }
@@ -176,6 +182,9 @@ func (c *comparison) adjudicateClaim(handler string) {
 	}
 	c.requireOutcome(handler, rejection, err)
 	c.requireAmounts(expected, result)
+	if rejection == "" {
+		c.shares[strings.ToUpper(claim.ClaimID)] = newDatedShare(claim.ServiceDate, expected)
+	}
 	intents := c.Providers.GetPendingIntents()[pendingCount:]
 	require.Len(c.t, intents, int(min(expectedPayoutCents, 1)))
 	for _, intent := range intents {
@@ -192,6 +201,9 @@ func (c *comparison) reverseClaim() {
 	expected, rejection := c.model.ReverseClaim(claim.ClaimID, memberID, claim.ProviderID)
 	c.requireOutcome("reverse_claim", rejection, err)
 	c.requireAmounts(expected, result)
+	if rejection == "" {
+		delete(c.shares, strings.ToUpper(claim.ClaimID))
+	}
 }
 
 func (c *comparison) requireAmounts(expected model.Amounts, result adjudication.Result) {
@@ -213,12 +225,16 @@ func (c *comparison) answerPayout() {
 	}
 }
 
-func (c *comparison) compareTotals() {
-	date := formatDay(c.generateDay(dayCount))
+func (c *comparison) checkEligibility(date string) eligibility.CheckEligibilityResult {
 	result, err := sdktest.Call[eligibility.CheckEligibilityResult](c.Members, "check_eligibility",
 		eligibility.CheckEligibilityRequest{MemberID: memberID, ServiceDate: date})
 	require.NoError(c.t, err)
-	totals := c.model.GetTotals(memberID, date)
+	return result
+}
+
+func (c *comparison) compareTotals() {
+	date := formatDay(c.generateDay(dayCount))
+	result, totals := c.checkEligibility(date), c.model.GetTotals(memberID, date)
 	require.Equal(c.t, eligibility.CheckEligibilityResult{
 		Eligible: c.model.IsCovered(memberID, date), DeductibleMetCents: totals.DeductibleMetCents, OutOfPocketCents: totals.OutOfPocketCents,
 	}, result, date)
