@@ -57,9 +57,10 @@ type modelCluster struct {
 	disconnectTime time.Duration
 
 	// mutex guards the fields below and the partitions' latencies.
-	mutex           sync.Mutex
-	errorCounts     map[Code]int
-	maxErrorLatency time.Duration
+	mutex            sync.Mutex
+	errorCounts      map[Code]int
+	maxErrorLatency  time.Duration
+	receiptLatencies []time.Duration
 }
 
 func newModelCluster(t *testing.T, partitionCount int, roundTrip time.Duration) *modelCluster {
@@ -132,7 +133,7 @@ func (m *modelCluster) offerLoad(t *testing.T, rate int, weights []int, duration
 					m.mutex.Lock()
 					defer m.mutex.Unlock()
 					if p.latencies = append(p.latencies, time.Since(pending.startTime)); err == nil {
-						receiptCount++
+						receiptCount, m.receiptLatencies = receiptCount+1, append(m.receiptLatencies, time.Since(pending.startTime))
 					} else {
 						m.errorCounts[GetCode(err)]++
 						m.maxErrorLatency = max(m.maxErrorLatency, time.Since(pending.startTime))
@@ -175,6 +176,9 @@ func TestLastingOverloadIsRefusedWithinTwoSecondsAndKeepsGoodput(t *testing.T) {
 					loadPercent, len(weights), p50, p99, goodput, m.errorCounts, m.maxErrorLatency)
 				assert.Less(t, m.maxErrorLatency, 2*time.Second)
 				assert.Less(t, p99, 4*time.Second) // The model's nodes have no request timeout.
+				// The refusals, which all take about a second, would hide a long tail of the receipts.
+				receiptP50, receiptP99 := computePercentiles([]*modelPartition{{latencies: m.receiptLatencies}})
+				assert.Less(t, receiptP99, min(6*time.Second, 5*receiptP50), "the median is %v", receiptP50)
 				assert.Equal(t, []Code{CodeOverloaded}, slices.Collect(maps.Keys(m.errorCounts)))
 				assert.Greater(t, goodput, modelCapacity*97/100)
 			})
