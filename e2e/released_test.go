@@ -162,7 +162,7 @@ func startDevBinary(t *testing.T, binaryPath, directory string, flags ...string)
 	var err error
 	cluster.ClusterFile, err = client.LoadClusterFile(cluster.clusterFilePath)
 	require.NoError(t, err)
-	connection, err := localcluster.NewClient(cluster.ClusterFile)
+	connection, err := client.New(cluster.GetConfig())
 	require.NoError(t, err)
 	t.Cleanup(connection.Close)
 	return cluster, connection

@@ -87,7 +87,7 @@ func (n *testNode) newHTTPClient() *http.Client {
 }
 
 func (n *testNode) newClient(token string) *client.Client {
-	clusterClient, err := client.New(client.Config{URLs: []string{n.URL}, Token: token, CertificateAuthorityFile: n.authorityPath, OverloadTimeout: client.DefaultRequestTimeout})
+	clusterClient, err := client.New(client.Config{URLs: []string{n.URL}, Token: token, CertificateAuthorityFile: n.authorityPath})
 	require.NoError(n.t, err)
 	n.t.Cleanup(clusterClient.Close)
 	return clusterClient

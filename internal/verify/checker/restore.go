@@ -127,7 +127,7 @@ func (r *restoreRun) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	r.original, err = localcluster.Start(ctx, localcluster.Options{
-		Directory: r.getPath("original"), Executable: r.Executable, ArchiveLocationCount: r.locationCount,
+		Directory: r.getPath("original"), Executable: r.Executable, ArchiveLocationCount: r.locationCount, OverloadTimeout: auxiliaryOverloadTimeout,
 		Gateway: config.Gateway{KeyRetention: config.Duration(r.keyRetention), RequestTimeout: config.Duration(time.Second)},
 		ConfigureNode: func(node *config.Node) {
 			node.Archive.URL = cmp.Or(r.archive.URL, node.Archive.URL)
@@ -284,7 +284,7 @@ func (r *restoreRun) startNodes(ctx context.Context) error {
 	}
 	r.client.Close()
 	file.TrustRoot = provision.GetTrustRootPath(r.original.Directory)
-	if r.client, err = localcluster.NewClient(file); err != nil {
+	if r.client, err = localcluster.NewClient(file, auxiliaryOverloadTimeout); err != nil {
 		return err
 	}
 	r.nodes = nil

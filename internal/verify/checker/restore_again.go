@@ -61,7 +61,7 @@ func (r *restoreRun) restartOriginal(ctx context.Context) error {
 			return err
 		}
 	}
-	oldClient, err := localcluster.NewClient(r.original.GetClusterFile())
+	oldClient, err := localcluster.NewClient(r.original.GetClusterFile(), auxiliaryOverloadTimeout)
 	if err != nil {
 		return err
 	}

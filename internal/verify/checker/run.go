@@ -33,6 +33,9 @@ const (
 
 	// recoveryTimeout bounds each wait for the cluster once a fault has ended.
 	recoveryTimeout = 2 * time.Minute
+	// auxiliaryOverloadTimeout is that of the requests beside the load, which set up a run, operate it and read its final state. The load
+	// may rightly overload a small machine. Its own requests are single attempts, so this hides no refusal of theirs.
+	auxiliaryOverloadTimeout = client.DefaultRequestTimeout
 	// finalStateTimeout bounds all the work after the last fault.
 	finalStateTimeout = 15 * time.Minute
 	gatewayTimeout    = 2 * time.Second
@@ -183,7 +186,7 @@ func (r *runner) startCluster(ctx context.Context, onUnexpectedExit func(error))
 		gateway.KeyRetention = config.Duration(shortKeyRetention)
 	}
 	options := localcluster.Options{
-		Directory: r.Directory, Executable: r.Executable, OnUnexpectedExit: onUnexpectedExit,
+		Directory: r.Directory, Executable: r.Executable, OnUnexpectedExit: onUnexpectedExit, OverloadTimeout: auxiliaryOverloadTimeout,
 		ArchiveLocationCount: r.getArchiveLocationCount(),
 		Gateway:              gateway, UseBulkCalls: r.Seed%2 == 0, DedupRetention: r.DedupRetention,
 		ConfigureNode: func(node *config.Node) {
@@ -208,7 +211,7 @@ func (r *runner) startCluster(ctx context.Context, onUnexpectedExit func(error))
 
 func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err error) {
 	if r.isAttached {
-		r.cluster, err = localcluster.Attach(ctx, r.ClusterFile)
+		r.cluster, err = localcluster.Attach(ctx, r.ClusterFile, auxiliaryOverloadTimeout)
 	} else {
 		err = r.startCluster(ctx, onUnexpectedExit)
 	}

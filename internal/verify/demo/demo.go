@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/command/progress"
 	"github.com/nivara-health/quorate/internal/verify/localcluster"
 	"github.com/nivara-health/quorate/internal/verify/workload"
@@ -59,7 +60,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	start := time.Now()
 	d := &demo{Options: options}
 	d.printLine("Starting %d nodes and the bank stub, and deploying the claims module", localcluster.DefaultNodeCount)
-	if d.cluster, err = localcluster.Start(ctx, localcluster.Options{OnUnexpectedExit: cancel}); err != nil {
+	// The load must end without a refusal on any machine.
+	clusterOptions := localcluster.Options{OnUnexpectedExit: cancel, OverloadTimeout: client.DefaultRequestTimeout}
+	if d.cluster, err = localcluster.Start(ctx, clusterOptions); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.cluster.CheckProcesses(), d.cluster.Close()) }()

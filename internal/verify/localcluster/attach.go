@@ -3,14 +3,15 @@ package localcluster
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/nivara-health/quorate/client"
 )
 
 // Attach returns a view of a cluster that runs already, on any hosts. It owns
 // no process or file: its nodes have only a name and a URL, and Gateway is nil.
-func Attach(ctx context.Context, file *client.ClusterFile) (*Cluster, error) {
-	clusterClient, err := NewClient(file)
+func Attach(ctx context.Context, file *client.ClusterFile, overloadTimeout time.Duration) (*Cluster, error) {
+	clusterClient, err := NewClient(file, overloadTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -27,9 +28,9 @@ func Attach(ctx context.Context, file *client.ClusterFile) (*Cluster, error) {
 	return c, nil
 }
 
-// NewClient waits out an overload, since a local cluster shares its machine with other work.
-func NewClient(file *client.ClusterFile) (*client.Client, error) {
+// NewClient returns a client of file. An overloadTimeout of 0 is the users' default.
+func NewClient(file *client.ClusterFile, overloadTimeout time.Duration) (*client.Client, error) {
 	config := file.GetConfig()
-	config.OverloadTimeout = client.DefaultRequestTimeout
+	config.OverloadTimeout = overloadTimeout
 	return client.New(config)
 }

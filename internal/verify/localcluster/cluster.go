@@ -90,7 +90,7 @@ func (c *Cluster) startAll(ctx context.Context) (err error) {
 		return err
 	}
 	c.Gateway.Command = append(c.Gateway.Command, achArguments...)
-	if c.Client, err = NewClient(c.GetClusterFile()); err != nil {
+	if c.Client, err = NewClient(c.GetClusterFile(), c.options.OverloadTimeout); err != nil {
 		return err
 	}
 	for _, process := range c.GetProcesses() {

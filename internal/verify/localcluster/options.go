@@ -33,6 +33,8 @@ type Options struct {
 	Directory string
 	// Executable is the quorate binary. The default is the running program.
 	Executable string
+	// OverloadTimeout is that of Cluster.Client. The default is the users', so a caller that raises it states why.
+	OverloadTimeout time.Duration
 
 	// These five are fixed when the cluster is created.
 	NodeCount      int

@@ -71,7 +71,7 @@ func (c *Cluster) ReplaceWithRestore(ctx context.Context, backupFlags []string) 
 	if _, err := c.loadNodeConfigs(directory); err != nil {
 		return err
 	}
-	restoredClient, err := NewClient(c.GetClusterFile())
+	restoredClient, err := NewClient(c.GetClusterFile(), c.options.OverloadTimeout)
 	if err != nil {
 		return err
 	}
