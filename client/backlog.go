@@ -55,7 +55,7 @@ func (b *backlog) holdNewCall(pending *call) bool {
 	pending.history.recordFailure(errBacklogged)
 	pending.beginWait()
 	pending.mutex.Unlock()
-	b.unsent = appendCall(b.unsent, pending)
+	b.unsent = appendCall(b.unsent, pending, 1)
 	b.scheduleProbe()
 	return true
 }
@@ -63,7 +63,7 @@ func (b *backlog) holdNewCall(pending *call) bool {
 func (b *backlog) holdRefusedCall(pending *call, retryDelay time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.refused, b.retryDelay = appendCall(b.refused, pending), min(retryDelay, maxOverloadBackoff)
+	b.refused, b.retryDelay = appendCall(b.refused, pending, 1), min(retryDelay, maxOverloadBackoff)
 	b.isActive.Store(true)
 	b.scheduleProbe()
 }

@@ -22,10 +22,10 @@ const (
 type partitionPacer struct {
 	// overloadBudget follows a CodeOverloaded that a lock or a route has caused, and outageBudget any other
 	// code. They are separate so that a locked entity does not delay the retries after a failover.
-	overloadBudget, outageBudget retryBudget
-	backlog, batchBacklog        backlog
-	reservedSlots                slotPool
-	outages                      outageTracker
+	overloadBudget, outageBudget      retryBudget
+	backlog, batchBacklog             backlog
+	reservedSlots, reservedBatchSlots slotPool
+	outages                           outageTracker
 }
 
 func (p *partitionPacer) getBudget(code Code) *retryBudget {
@@ -55,7 +55,7 @@ type retryBudget struct {
 // startRetry begins the next attempt of pending now, or once the budget allows it.
 func (b *retryBudget) startRetry(pending *call) {
 	b.mutex.Lock()
-	b.waiting = appendCall(b.waiting, pending)
+	b.waiting = appendCall(b.waiting, pending, 2)
 	b.mutex.Unlock()
 	b.earnRetries(0)
 }
@@ -105,9 +105,10 @@ func (b *retryBudget) refillBudget() {
 	b.earnRetries(1)
 }
 
-// appendCall bounds queue, whose reader drops finished calls only at the front. Each unfinished one has a slot.
-func appendCall(queue []*call, pending *call) []*call {
-	if len(queue) >= 2*cap(pending.client.slots)+cap(pending.getPacer().reservedSlots) {
+// appendCall bounds queue, whose reader drops finished calls only at the front. Each unfinished one has a slot,
+// of one of the priorityCount priorities that share queue.
+func appendCall(queue []*call, pending *call, priorityCount int) []*call {
+	if len(queue) >= priorityCount*(2*cap(pending.client.slots)+cap(pending.getPacer().reservedSlots)) {
 		queue = slices.DeleteFunc(queue, (*call).hasFinished)
 	}
 	return append(queue, pending)

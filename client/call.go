@@ -24,6 +24,7 @@ type call struct {
 	client    *Client
 	handler   string
 	partition int
+	isBatch   bool
 	session   *Session
 	done      func(*Result, error)
 	// request is copied for each attempt, since a stream may still be encoding an earlier one.
@@ -222,7 +223,7 @@ func (c *call) getPacer() *partitionPacer {
 
 func (c *call) getBacklog() *backlog {
 	pacer := c.getPacer()
-	if c.request.BatchPriority {
+	if c.isBatch {
 		return &pacer.batchBacklog
 	}
 	return &pacer.backlog

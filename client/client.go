@@ -43,12 +43,12 @@ type Config struct {
 	// ClusterSecret is the cluster_secret of a node's config. Only ForceRecovery needs it, at a node without a token lease.
 	ClusterSecret []byte
 	// MaxInFlight bounds the unfinished commands and queries; further calls block. So that no partition
-	// blocks another, each may exceed it by an equal share of the same number.
+	// blocks another, each may exceed it by an equal share of the same number. Batch commands have as many again.
 	MaxInFlight int
 	// RequestTimeout bounds a request with all its retries. It does not end a page of the feed that keeps arriving.
 	RequestTimeout time.Duration
 	// OverloadTimeout bounds the time for which a request waits for capacity. It then ends as CodeOverloaded, unexecuted.
-	// It does not apply to a request that has met an outage, and is longer while such requests drain.
+	// It does not apply to a batch command or a request that has met an outage, and is longer while such requests drain.
 	OverloadTimeout time.Duration
 	// DisableRetries makes every request a single attempt.
 	DisableRetries bool
@@ -89,9 +89,9 @@ type Client struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	// slots are shared by all partitions.
-	slots  slotPool
-	clock  serverClock
-	router router
+	slots, batchSlots slotPool
+	clock             serverClock
+	router            router
 
 	mutex sync.Mutex
 	// nodes is indexed by URL.
@@ -127,6 +127,7 @@ func New(config Config) (*Client, error) {
 		httpClient: &http.Client{Transport: schemeCheckingTransport{dialer.Pool{Transport: transport}}},
 		tlsConfig:  transport.TLSClientConfig.Clone(),
 		slots:      make(slotPool, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
+		batchSlots: make(slotPool, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
 		nodes:      map[string]*node{},
 		notices:    map[int]*wire.LeaderNotice{},
 	}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -12,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/process/server/servertest"
 	"github.com/nivara-health/quorate/internal/verify/clienttest"
 )
 
@@ -53,7 +56,9 @@ func playTranscript(t *testing.T, scripted *clienttest.Case) {
 	case scripted.IsQuery:
 		result, err = connection.Query(t.Context(), client.Query{Module: "claims", Name: "get", Request: scripted.Request})
 	default:
-		result, err = connection.Submit(t.Context(), client.Command{ID: scripted.CommandID, Module: "claims", Name: "submit", Request: scripted.Request})
+		result, err = connection.Submit(t.Context(), client.Command{
+			ID: scripted.CommandID, Module: "claims", Name: "submit", Request: scripted.Request, BatchPriority: scripted.IsBatch,
+		})
 	}
 	var report clienttest.Report
 	if failure, found := errors.AsType[*client.Error](err); found {
@@ -62,6 +67,25 @@ func playTranscript(t *testing.T, scripted *clienttest.Case) {
 		report.CommandID = result.Receipt.CommandID.String()
 	}
 	require.Empty(t, scripted.ListViolations(report))
+}
+
+func TestWaitingBatchCommandsLeaveSlotsToOtherCommands(t *testing.T) {
+	cluster := servertest.StartCluster(t, 1)
+	cluster.Nodes[0].Intercept(func(request *wire.Request, respond func(*wire.Response)) {
+		if request.BatchPriority {
+			respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, AtCapacity: true})
+		} else {
+			respond(&wire.Response{})
+		}
+	})
+	connection := newClient(t, cluster, client.Config{MaxInFlight: 1, RequestTimeout: time.Hour})
+	batch := sampleCommand
+	batch.BatchPriority = true
+	connection.SubmitAsync(t.Context(), batch, func(*client.Result, error) {})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := connection.Submit(ctx, sampleCommand)
+	require.NoError(t, err)
 }
 
 func TestDerivedCommandIDsMatchTheVectors(t *testing.T) {

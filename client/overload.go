@@ -3,6 +3,7 @@ package client
 // A call waits for capacity for at most Config.OverloadTimeout, and then ends as CodeOverloaded.
 // Any failure that excess load does not explain exempts it, so an outage only delays its calls, and an unknown outcome
 // is still resolved. An outageTracker extends the wait of the calls behind those. See journal/overload-timeout.md.
+// A batch command is exempt too: its caller would only repeat it, so the wait is its back-pressure.
 
 import "time"
 
@@ -13,7 +14,7 @@ func (e *Error) isExcessLoad() bool {
 
 // beginWait follows history.recordFailure, and requires the mutex. It reports whether the call may wait for another attempt.
 func (c *call) beginWait() (mayWait bool) {
-	if c.history.hasOtherFailure {
+	if c.history.hasOtherFailure || c.isBatch {
 		return true
 	}
 	if c.overloadStart.IsZero() {

@@ -2,6 +2,7 @@ package client
 
 // A call holds a slot from its start to its end. All partitions share Config.MaxInFlight of them. Each also has an equal
 // share of as many more, so a partition that is overloaded or down cannot block the calls of another.
+// Batch commands wait long for their slots, so they have a second set of both.
 
 import (
 	"context"
@@ -25,11 +26,16 @@ func (c *call) acquireSlot(ctx context.Context, start time.Time, hasPartition bo
 	if err := ctx.Err(); err != nil {
 		return &Error{Code: CodeUnavailable, Message: "request was not sent", cause: err}
 	}
-	if c.slotPool = c.client.slots; c.slotPool.tryAcquire() {
+	var reserved slotPool
+	if c.slotPool = c.client.slots; c.isBatch {
+		c.slotPool = c.client.batchSlots
+	}
+	if c.slotPool.tryAcquire() {
 		return nil
 	}
-	var reserved slotPool
-	if hasPartition {
+	if hasPartition && c.isBatch {
+		reserved = c.getPacer().reservedBatchSlots
+	} else if hasPartition {
 		reserved = c.getPacer().reservedSlots
 	}
 	if reserved.tryAcquire() {
@@ -40,6 +46,10 @@ func (c *call) acquireSlot(ctx context.Context, start time.Time, hasPartition bo
 	defer cancel()
 	isAtCapacity := func() bool { return hasPartition && c.getBacklog().isActive.Load() }
 	for {
+		var overloadCheck <-chan time.Time
+		if !c.isBatch {
+			overloadCheck = time.After(c.client.config.OverloadTimeout)
+		}
 		// A wait for the slots of a partition at capacity is part of the wait for that capacity.
 		if !isAtCapacity() {
 			c.overloadStart = time.Time{}
@@ -52,7 +62,7 @@ func (c *call) acquireSlot(ctx context.Context, start time.Time, hasPartition bo
 		case reserved <- struct{}{}:
 			c.slotPool = reserved
 			return nil
-		case <-time.After(c.client.config.OverloadTimeout):
+		case <-overloadCheck:
 			if !c.overloadStart.IsZero() && isAtCapacity() && time.Since(c.overloadStart) >= c.getMaxOverloadWait() {
 				return errBacklogged
 			}

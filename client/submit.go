@@ -26,7 +26,7 @@ type Command struct {
 	Request any
 	// Session, if set, advances past this command.
 	Session *Session
-	// BatchPriority marks work that is refused first under overload.
+	// BatchPriority marks work that yields to other work under overload. It waits for capacity until Config.RequestTimeout.
 	BatchPriority bool
 	// IDStore, if set, states that ID has never been executed, and lets the client renew it as it does its own.
 	IDStore IDStore
@@ -84,7 +84,7 @@ func (c *Client) Query(ctx context.Context, query Query) (*Result, error) {
 // done is called exactly once, from any goroutine, possibly before SubmitAsync
 // returns. It must not block, so it must not wait for another request.
 func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(*Result, error)) {
-	pending := &call{client: c, handler: command.Name, session: command.Session, done: done}
+	pending := &call{client: c, handler: command.Name, isBatch: command.BatchPriority, session: command.Session, done: done}
 	pending.history.id = command.ID
 	pending.renewal = renewal{isAllowed: command.ID.IsZero() || command.IDStore != nil, store: command.IDStore}
 	if command.ID.IsZero() && command.IDStore != nil {

@@ -235,6 +235,7 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 		next.pacers = make([]partitionPacer, len(next.leaders))
 		for index := range next.pacers {
 			next.pacers[index].reservedSlots = make(slotPool, cap(c.slots)/len(next.pacers))
+			next.pacers[index].reservedBatchSlots = make(slotPool, cap(c.batchSlots)/len(next.pacers))
 		}
 	}
 	if next.catalog.IsNewer(description.Catalog) {

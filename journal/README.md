@@ -162,6 +162,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 - [client-protocol](client-protocol.md): The Go client's streaming protocol
 - [overload-timeout](overload-timeout.md): The clients refuse excess load after a second
 - [client-retries](client-retries.md): Retries in the Go client
+- [four-clients](four-clients.md): Shared retry rules, the Python and Java clients, derived IDs, and batch backlogs
 - [cold-start-too-old](cold-start-too-old.md): Why a power loss ended 475,000 commands as too_old
 - [command-id-renewal](command-id-renewal.md): Renewing command IDs
 - [typescript-client](typescript-client.md): The TypeScript client, OpenAPI, and the time of one request

@@ -45,7 +45,7 @@ async def play_transcript(case: dict[str, Any]) -> str:
             else:
                 command_id = UUID(case["command_id"]) if "command_id" in case else None
                 report["command_id"] = (
-                    await client.submit("claims", "submit", case["request"], command_id=command_id)
+                    await client.submit("claims", "submit", case["request"], command_id=command_id, is_batch=case["is_batch"])
                 ).receipt.command_id
         except QuorateError as error:
             report = {"code": error.code, "message": error.detail, "command_id": str(error.command_id)}

@@ -29,7 +29,7 @@ export interface CallOptions {
 interface HandlerOptions extends CallOptions {
   /** Advances past this call. */
   session?: Session | undefined;
-  /** "batch" marks work that is refused first under overload. */
+  /** "batch" marks work that yields to other work under overload. It waits for capacity until `timeoutMs`. */
   priority?: "batch" | undefined;
   /** A W3C traceparent, whose trace the call continues. A malformed one is ignored. Default: OpenTelemetry's active span. */
   traceparent?: string | undefined;
@@ -219,6 +219,7 @@ export class Client {
     const headers: Record<string, string> = { authorization: this.#authorization, "content-type": "application/json" };
     if (options.session?.getToken()) headers["session-token"] = options.session.getToken();
     if (options.priority) headers["quorate-priority"] = options.priority;
+    call.isPaced = options.priority === "batch";
     const traceparent = options.traceparent ?? formatActiveSpan();
     // The node checks the format. A value that is no header would fail the call.
     if (/^[!-~]{1,512}$/.test(traceparent)) headers.traceparent = traceparent;

@@ -18,6 +18,7 @@ interface Case {
   overload_timeout_ms?: number;
   max_in_flight?: number;
   is_query: boolean;
+  is_batch: boolean;
   command_id?: string;
   request: string;
   background_ids: string[];
@@ -33,7 +34,8 @@ async function playTranscript(scripted: Case): Promise<void> {
   await fetch(`${scripted.control_url}/ready`);
   const call = scripted.is_query
     ? client.query("claims", "get", scripted.request).then(() => ({}))
-    : client.submit("claims", "submit", scripted.request, { id: scripted.command_id }).then(({ receipt }) => ({ command_id: receipt.command_id }));
+    : client.submit("claims", "submit", scripted.request, { id: scripted.command_id, priority: scripted.is_batch ? "batch" : undefined })
+      .then(({ receipt }) => ({ command_id: receipt.command_id }));
   const report = await call.catch((error: QuorateError) => ({ code: error.code ?? error.name, message: error.message, command_id: error.commandId }));
   client.close();
   const verdict = await fetch(`${scripted.control_url}/report`, { method: "POST", body: JSON.stringify(report) });

@@ -28,6 +28,7 @@ type Case struct {
 	CertificateAuthority string   `json:"certificate_authority"`
 	ControlURL           string   `json:"control_url"`
 	IsQuery              bool     `json:"is_query"`
+	IsBatch              bool     `json:"is_batch"`
 	// NeedsHTTP is true if the transcript has no equivalent on a stream.
 	NeedsHTTP         bool               `json:"-"`
 	CommandID         client.CommandID   `json:"command_id,omitzero"`
@@ -52,7 +53,8 @@ func StartCases(directory string) (cases []*Case, err error) {
 
 func startCase(transcript Transcript, certificates certificateSet) *Case {
 	c := &Case{
-		Name: transcript.Name, Limits: transcript.Limits, CertificateAuthority: certificates.authorityPEM, IsQuery: transcript.IsQuery,
+		Name: transcript.Name, Limits: transcript.Limits, CertificateAuthority: certificates.authorityPEM,
+		IsQuery: transcript.IsQuery, IsBatch: transcript.IsBatch,
 		NeedsHTTP: slices.ContainsFunc(transcript.Attempts, func(attempt Attempt) bool { return attempt.IsIndirect }),
 		Request:   schematest.ClaimJSON, BackgroundRequest: strings.Replace(schematest.ClaimJSON, "r01", backgroundGroup, 1), BackgroundIDs: []client.CommandID{},
 		judge: &judge{transcript: transcript, backgroundReady: make(chan struct{}), backgroundAttemptCounts: map[client.CommandID]int{}},

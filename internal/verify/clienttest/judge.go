@@ -28,9 +28,9 @@ type Report struct {
 
 // arrival is an attempt as a node has received it. id is zero for a query.
 type arrival struct {
-	nodeIndex                 int
-	id                        client.CommandID
-	isRenewable, isBackground bool
+	nodeIndex                          int
+	id                                 client.CommandID
+	isRenewable, isBatch, isBackground bool
 }
 
 // judge selects the replies of one transcript, and collects the violations of its rules.
@@ -106,6 +106,7 @@ func (j *judge) recordAttempt(current arrival) Attempt {
 		offset := time.Until(current.id.GetTime()) - j.getMedianClockOffset()
 		j.check(offset.Abs() < time.Minute, "the ID is %s off the median of the nodes' clocks", offset)
 	}
+	j.check(current.isBatch == j.transcript.IsBatch, "batch priority is %t", current.isBatch)
 	j.check(script.ExpectRenewable == nil || *script.ExpectRenewable == current.isRenewable, "renewable is %t", current.isRenewable)
 	if j.attemptCount > 1 {
 		isRenewed := current.id != j.previous.id

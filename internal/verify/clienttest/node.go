@@ -60,6 +60,7 @@ func (n *node) playAttempt(current arrival) Attempt {
 func (n *node) serveAttempt(w http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
 	current := arrival{isRenewable: request.Header.Get("Quorate-Renewable-ID") == "true", isBackground: bytes.Contains(body, []byte(backgroundGroup))}
+	current.isBatch = request.Header.Get(protocol.HeaderPriority) == "batch"
 	_ = current.id.UnmarshalText([]byte(request.Header.Get(protocol.HeaderIdempotencyKey))) // A query has none.
 	script := n.playAttempt(current)
 	document := map[string]any{"session_token": "AQ", "result": struct{}{}}
@@ -140,6 +141,7 @@ func (n *node) Stream(ctx context.Context, stream *connect.BidiStream[wire.Reque
 
 func (n *node) answerRequest(ctx context.Context, request *wire.Request, responses chan<- *wire.Response, abort context.CancelCauseFunc) {
 	current := arrival{isRenewable: request.HasRenewableId, isBackground: strings.Contains(request.GetCommand().GetHome(), backgroundGroup)}
+	current.isBatch = request.BatchPriority
 	copy(current.id[:], request.GetCommand().GetId())
 	script := n.playAttempt(current)
 	response := &wire.Response{Tag: request.Tag, Receipt: &wire.Receipt{CommandId: current.id[:]}}

@@ -34,6 +34,7 @@ type Transcript struct {
 	Nodes             []string `json:"nodes"`
 	ClockOffsetsHours []int    `json:"clock_offsets_hours"`
 	IsQuery           bool     `json:"is_query"`
+	IsBatch           bool     `json:"is_batch"`
 	// HasID makes the caller choose the command's ID.
 	HasID bool `json:"has_id"`
 	// BackgroundCallCount commands wait for another partition, which stays unavailable.

@@ -28,7 +28,7 @@ class HandlerOptions(TypedDict, total=False):
     session: Session | None
     """Advances past the call."""
     is_batch: bool
-    """Marks work that is refused first under overload."""
+    """Marks work that yields to other work under overload. It waits for capacity until Config.timeout."""
     traceparent: str | None
     """The W3C trace that the call continues. A malformed one is ignored."""
 

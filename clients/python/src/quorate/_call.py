@@ -49,7 +49,10 @@ class CallContext:
         self.nodes = NodeSet(config)
         self.budgets: defaultdict[tuple[ErrorCode, str | None], RetryBudget] = defaultdict(RetryBudget)
         # A call holds a slot only during an attempt, so a partition that is down cannot take those of new calls.
-        self.slots: defaultdict[str | None, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(config.max_in_flight))
+        # Batch requests have their own.
+        self.slots: defaultdict[tuple[str | None, bool], asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(config.max_in_flight)
+        )
 
 
 class Call:
@@ -80,12 +83,14 @@ class Call:
 
     async def send_until_answered(self, request: HTTPRequest, decode: Callable[[HTTPResponse], _Value]) -> _Value:
         """Retries until a response of status 200 passes decode. Raises QuorateError."""
-        if request.is_page:
-            self._overload_deadline = math.inf  # Every reader that is behind exceeds its tenant's rate.
+        is_batch = "quorate-priority" in request.headers
+        # Every reader that is behind exceeds its tenant's rate, and the wait of a batch request is its back-pressure.
+        if request.is_page or is_batch:
+            self._overload_deadline = math.inf
         if self._is_id_generated:
             self.command_id = await self.generate_command_id()
         while True:
-            slots = self._context.slots[self._last_failure.partition]
+            slots = self._context.slots[self._last_failure.partition, is_batch]
             if slots.locked() and self._failure_count == 0:
                 self._last_failure = _Failure(ErrorCode.OVERLOADED, "the client has max_in_flight unanswered requests")
             await self._wait_for(slots.acquire())

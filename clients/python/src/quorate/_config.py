@@ -23,7 +23,7 @@ class Config:
     overload_timeout: float = 1.5
     """The limit of a call's wait for the cluster's capacity, after which it fails as overloaded."""
     max_in_flight: int = 256
-    """The limit of concurrent attempts; further calls wait. The retries of each partition have as many again."""
+    """The limit of concurrent attempts; further calls wait. Batch requests, and each partition's retries, have as many again."""
 
     def __post_init__(self) -> None:
         if isinstance(self.urls, str) or not self.urls:

@@ -48,6 +48,7 @@ final class Call {
   /** Counts from startTime. It has no limit after any failure but excess load, so that an outage only delays the call. */
   private long overloadDeadline = Long.MAX_VALUE;
   private RetryBudget budget;
+  private boolean isBatch;
 
   Call(Config config, NodeSet nodes, Map<String, RetryBudget> budgets, Kind kind, UUID commandId) {
     this.config = config;
@@ -56,6 +57,12 @@ final class Call {
     this.kind = kind;
     this.commandId = commandId;
     this.isIdGenerated = kind == Kind.COMMAND && commandId == null;
+  }
+
+  /** Exempts a batch request from the overload timeout: its wait is its back-pressure. */
+  Call setBatch(boolean hasBatchPriority) {
+    isBatch = hasBatchPriority;
+    return this;
   }
 
   UUID getCommandId() {
@@ -171,7 +178,7 @@ final class Call {
     if (!mayHaveExecuted && nodes.areAllMisconfiguredSince(startTime)) {
       lastFailure = new Failure(ErrorCode.INVALID_CONFIG, "nothing was executed; check urls and certificateAuthority: " + failure.detail());
     }
-    if (!failure.isExcessLoad() || mayHaveExecuted || kind == Kind.PAGE) {
+    if (!failure.isExcessLoad() || mayHaveExecuted || kind == Kind.PAGE || isBatch) {
       overloadDeadline = Long.MAX_VALUE;
     } else if (failureCount == 0) {
       overloadDeadline = getElapsedNanos() + config.overloadTimeout().toNanos();

@@ -51,7 +51,7 @@ public final class QuorateClient {
 
   /** Runs a command exactly once, with retries. A handler's rejection is a response. */
   public CommandResponse submit(Request command) {
-    Call call = createCall(Call.Kind.COMMAND, command.commandId());
+    Call call = createCall(Call.Kind.COMMAND, command.commandId()).setBatch(command.isBatch());
     String path = formatPath("commands", command.module(), command.handler());
     return call.sendUntilAnswered(path, buildHeaders(command), encodeBody(command), (document, headers) -> {
       var response = new CommandResponse(document, Call.hasFlag(headers, "Idempotent-Replayed"));
@@ -111,7 +111,7 @@ public final class QuorateClient {
 
   private QueryResponse runQuery(Request query, String consistency) {
     String path = formatPath("queries", query.module(), query.handler()) + "?consistency=" + consistency;
-    return createCall(Call.Kind.READ, null).sendUntilAnswered(
+    return createCall(Call.Kind.READ, null).setBatch(query.isBatch()).sendUntilAnswered(
         path, buildHeaders(query), encodeBody(query), (document, headers) -> advanceSession(query, new QueryResponse(document)));
   }
 

@@ -31,7 +31,7 @@ public record Request(
     return new Request(module, handler, body, commandId, advanced, isBatch, traceparent);
   }
 
-  /** Returns a copy that is refused first under overload. */
+  /** Returns a copy that yields to other work under overload, and waits for capacity until the call's timeout. */
   public Request withBatchPriority() {
     return new Request(module, handler, body, commandId, session, true, traceparent);
   }

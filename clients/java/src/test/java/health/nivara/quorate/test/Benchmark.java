@@ -47,7 +47,8 @@ final class Benchmark {
     threads.shutdown();
     Collections.sort(durations);
     System.out.printf("%d bytes, %d threads: median %.1f ms, %.0f a second, CPU %.2f ms a command%n", byteCount, threadCount,
-        durations.get(callCount / 2) / 1e6, callCount * 1e9 / (System.nanoTime() - startTime), (getCpuMillis() - startCpuMillis) / (double) callCount);
+        durations.get(callCount / 2) / 1e6, callCount * 1e9 / (System.nanoTime() - startTime),
+        (getCpuMillis() - startCpuMillis) / (double) callCount);
   }
 
   private static long getCpuMillis() {

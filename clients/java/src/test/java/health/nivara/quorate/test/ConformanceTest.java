@@ -87,6 +87,9 @@ class ConformanceTest {
         return Map.of();
       }
       var command = new Request("claims", "submit", scripted.get("request").asText());
+      if (scripted.get("is_batch").asBoolean()) {
+        command = command.withBatchPriority();
+      }
       if (scripted.has("command_id")) {
         command = command.withCommandId(UUID.fromString(scripted.get("command_id").asText()));
       }
