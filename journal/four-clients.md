@@ -15,6 +15,7 @@ Two more clients would have repeated that.
 
 The Go client sends commands over a stream, so the mock speaks both protocols. A load balancer cannot repeat a stream's request, so Go runs those two transcripts through an operator's call.
 The first run found one difference: TypeScript let the timeout interrupt a retry after `clock_skew` for the caller's ID, and reported `outcome_unknown`. A derived ID from a fast clock meets that case.
+A run on saturated cores found a second: TypeScript gave each sample of the clock 1 s, with its handshake, so it never sent a command. That timeout now doubles after a round without a sample.
 
 ## Python and Java
 

@@ -1,7 +1,7 @@
 import * as http from "node:http";
 import * as https from "node:https";
 import { isIPv4 } from "node:net";
-import type { TLSSocket } from "node:tls";
+import { createSecureContext, type TLSSocket } from "node:tls";
 import { urlToHttpOptions } from "node:url";
 
 const maxSocketCount = 256;
@@ -60,7 +60,10 @@ export class Connection {
     }
     // RFC 6066 forbids the trailing dot of an absolute name in the server name.
     const serverName = hostname?.endsWith(".") ? { servername: hostname.slice(0, -1) } : {};
-    const agent = this.#isTLS ? new https.Agent({ ...agentOptions, ...serverName, ca: certificateAuthority }) : new http.Agent(agentOptions);
+    // With the option ca, each socket would parse the authority again.
+    const agent = this.#isTLS
+      ? new https.Agent({ ...agentOptions, ...serverName, secureContext: createSecureContext({ ca: certificateAuthority }) })
+      : new http.Agent(agentOptions);
     this.#options = { protocol, hostname, port, agent };
   }
 

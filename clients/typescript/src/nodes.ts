@@ -2,6 +2,7 @@ import { ServerClock } from "./clock.js";
 import { Connection, type HTTPResponse, type TransportFailure } from "./connection.js";
 
 const probeTimeoutMs = 1000;
+const maxClockTimeoutMs = 8000;
 const probeIntervalMs = 250;
 const clockLifetimeMs = 30_000;
 const clockAgreementMs = 250;
@@ -21,6 +22,8 @@ export class NodeSet {
   readonly #nodes: readonly Node[];
   readonly clock = new ServerClock();
   #nextIndex: number;
+  /** Doubles while no node gives its time, so that a slow handshake cannot fail every round. */
+  #clockTimeoutMs = probeTimeoutMs;
   #synchronization: Promise<string | undefined> | undefined;
   #synchronizedAt: { monotonicMs: number; wallMs: number } | undefined;
 
@@ -75,7 +78,7 @@ export class NodeSet {
     let failure: string | undefined;
     await new Promise<unknown>((resolve) => {
       const probes = this.#nodes.map(async (node) => {
-        const sample = await this.#probeNode(node);
+        const sample = await this.#probeNode(node, this.#clockTimeoutMs);
         if (typeof sample === "string") return void (failure = sample);
         offsets.push(sample);
         // Once a majority agrees, the remaining samples cannot move the median far.
@@ -83,6 +86,7 @@ export class NodeSet {
       });
       void Promise.all(probes).then(resolve);
     });
+    this.#clockTimeoutMs = offsets.length === 0 ? Math.min(2 * this.#clockTimeoutMs, maxClockTimeoutMs) : probeTimeoutMs;
     if (offsets.length === 0) return failure;
     this.clock.setOffsets(offsets);
     this.#synchronizedAt = { monotonicMs: performance.now(), wallMs: Date.now() };
@@ -90,9 +94,9 @@ export class NodeSet {
   }
 
   /** Updates node.health, and returns the node's clock offset or the reason why it has none. Transit makes the offset early, which is the safe side. */
-  async #probeNode(node: Node): Promise<number | string> {
+  async #probeNode(node: Node, timeoutMs = probeTimeoutMs): Promise<number | string> {
     node.nextProbeTime = Infinity;
-    const outcome = await node.connection.sendRequest({ path: "/readyz", headers: {} }, probeTimeoutMs, true).outcome;
+    const outcome = await node.connection.sendRequest({ path: "/readyz", headers: {} }, timeoutMs, true).outcome;
     this.recordOutcome(node, outcome);
     node.nextProbeTime = performance.now() + probeIntervalMs;
     node.health = "error" in outcome ? "unreachable" : outcome.status === 200 ? "ready" : "unready";

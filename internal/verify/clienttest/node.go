@@ -36,6 +36,7 @@ func (n *node) newHandler() http.Handler {
 	mux.Handle(wireconnect.NewQuorateServiceHandler(n, connect.WithCodec(protocol.Codec{})))
 	mux.HandleFunc("POST /v1/", n.serveAttempt)
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(time.Duration(n.transcript.ClockDelayMillis) * time.Millisecond)
 		w.Header().Set("Quorate-Time", strconv.FormatInt(n.getTime().UnixMilli(), 10))
 	})
 	return mux

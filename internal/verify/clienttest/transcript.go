@@ -33,8 +33,10 @@ type Transcript struct {
 	// certificates "untrusted", "wrong_host" and "expired", and "expects_https" and "expects_http", whose URL has the other scheme.
 	Nodes             []string `json:"nodes"`
 	ClockOffsetsHours []int    `json:"clock_offsets_hours"`
-	IsQuery           bool     `json:"is_query"`
-	IsBatch           bool     `json:"is_batch"`
+	// ClockDelayMillis delays each answer of /readyz.
+	ClockDelayMillis int  `json:"clock_delay_ms"`
+	IsQuery          bool `json:"is_query"`
+	IsBatch          bool `json:"is_batch"`
 	// HasID makes the caller choose the command's ID.
 	HasID bool `json:"has_id"`
 	// BackgroundCallCount commands wait for another partition, which stays unavailable.
