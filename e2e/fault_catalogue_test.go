@@ -47,6 +47,7 @@ type faultScenario struct {
 	faults         []string
 	dedupRetention time.Duration
 	archiveURL     string
+	checksFeed     bool
 	// requireEvidence, if set, checks that the faults had their intended effect.
 	requireEvidence func(*testing.T, *checker.History)
 }
@@ -59,7 +60,7 @@ func runFaultScenario(t *testing.T, scenario faultScenario) {
 		Seed: *catalogueSeed, Duration: 10 * time.Second, Rate: *catalogueRate, Faults: scenario.faults, FaultDuration: 2 * time.Second,
 		// This requires an explicit answer; quorate check applies the 2 s target.
 		RefusalTimeout: 30 * time.Second, DedupRetention: scenario.dedupRetention,
-		RestoreCount: *restoreCount, RestoreArchiveURL: scenario.archiveURL,
+		RestoreCount: *restoreCount, RestoreArchiveURL: scenario.archiveURL, ChecksFeed: scenario.checksFeed,
 		Directory: directory, Executable: executable, Output: t.Output(),
 	})
 	require.NoError(t, err)
@@ -104,8 +105,9 @@ func TestFaultCatalogueReferenceTables(t *testing.T) {
 //ci:cpus 4
 func TestFaultCatalogueJobsAndExpiry(t *testing.T) {
 	runFaultScenario(t, faultScenario{
-		faults: []string{"jobs", "expiry", "deploy", "kill", "wipe", "power-loss", "gateway-errors"},
+		faults: []string{"jobs", "expiry", "deploy", "kill", "wipe", "power-loss", "gateway-errors"}, checksFeed: true,
 		requireEvidence: func(t *testing.T, history *checker.History) {
+			require.Positive(t, history.Header.FeedRecordCount)
 			require.Positive(t, history.Header.JobVisitCount)
 			require.Positive(t, history.Header.ExpiredRowCount)
 		},

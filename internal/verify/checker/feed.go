@@ -37,11 +37,11 @@ func (h rowHashes) applyChange(change client.RowChange) {
 
 // recordSummary is what a consumer keeps of a record.
 type recordSummary struct {
-	commandID             client.CommandID
-	isCommand, isDecision bool
-	epoch, logIndex       uint64
-	answerHash            uint64
-	decision              *client.LeafLocation
+	commandID                       client.CommandID
+	isCommand, isDecision, isExpiry bool
+	epoch, logIndex                 uint64
+	answerHash                      uint64
+	decision                        *client.LeafLocation
 }
 
 func hashAnswer(result []byte, rejectionCode string) uint64 {
@@ -114,7 +114,7 @@ func (c *feedConsumer) applyPage(page *client.ChangePage) error {
 			rejectionCode = record.Rejection.Code
 		}
 		c.records = append(c.records, recordSummary{
-			commandID: record.CommandID, isCommand: record.Kind == "command", isDecision: record.Kind == "decision",
+			commandID: record.CommandID, isCommand: record.Kind == "command", isDecision: record.Kind == "decision", isExpiry: record.Kind == "expiry",
 			epoch: record.Epoch, logIndex: record.LogIndex, answerHash: hashAnswer(record.Result, rejectionCode),
 			decision: record.Decision,
 		})
@@ -233,7 +233,11 @@ func (r *runner) compareDecisions(consumer *feedConsumer) error {
 	for _, record := range consumer.records {
 		if location := record.decision; location != nil {
 			decision := r.feedConsumers[location.Partition].getRecord(location.LeafIndex)
-			if !decision.isDecision && !decision.isCommand || decision.decision != nil || decision.commandID != record.commandID {
+			hasExpectedKind := decision.isDecision || decision.isCommand
+			if record.isExpiry {
+				hasExpectedKind = decision.isExpiry // The deletion of dependents names that of their owners.
+			}
+			if !hasExpectedKind || decision.decision != nil || decision.commandID != record.commandID {
 				return fmt.Errorf("command %s has no decision at %+v", record.commandID, *location)
 			}
 		}
