@@ -15,7 +15,7 @@ const (
 )
 
 // mayHostReplica returns the test of the nodes that can take a replica of the group, beside those that they are receiving, and stay
-// within maxShare. What a node does not measure has room.
+// within maxShare. What a node does not measure has room, and a group without work, like the control group, needs only disk space.
 func (p *planner) mayHostReplica(groupIndex int, maxShare float64) func(*wire.TopologyNode) bool {
 	replicaBytes, replicaCores := p.Loads.getMeanReplicaBytes(p.Groups[groupIndex].Leader), p.Loads.getCost(groupIndex).follower
 	return func(node *wire.TopologyNode) bool {
@@ -25,6 +25,10 @@ func (p *planner) mayHostReplica(groupIndex int, maxShare float64) func(*wire.To
 		if load.DataBytes > 0 && load.FreeBytes < requiredBytes {
 			return false
 		}
-		return load.Cores == 0 || load.ProcessShare*load.Cores+float64(replicaCount)*replicaCores <= maxShare*p.Loads.getCapacity(node.Id)
+		if load.Cores == 0 || replicaCores == 0 {
+			return true
+		}
+		// The node's use is in its own cores, and replicaCores in those of the median speed.
+		return load.ProcessShare*load.Cores/load.AvailableCores+float64(replicaCount)*replicaCores/p.Loads.getCapacity(node.Id) <= maxShare
 	}
 }

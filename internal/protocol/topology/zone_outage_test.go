@@ -178,6 +178,44 @@ func TestLostZoneHealsOnlyWhereThereIsRoom(t *testing.T) {
 	}
 }
 
+// reportEvenLoads gives every node of c the same use of its 8 cores. A node for which isSlow holds executes entries three times as slowly.
+func (c *testCluster) reportEvenLoads(processShare float64, isSlow func(*wire.TopologyNode) bool) {
+	c.loads = &Loads{}
+	for _, node := range c.Nodes {
+		executionTime := 0.01
+		if isSlow(node) {
+			executionTime *= 3
+		}
+		for range capacityWindow {
+			load := LoadReport{CPUUsage: CPUUsage{Cores: 8, AvailableCores: 8, BusyShare: processShare, ProcessShare: processShare}}
+			for index := range len(c.Groups) - 1 {
+				load.Replicas = append(load.Replicas, ReplicaLoad{GroupIndex: index, Work: 0.01 + executionTime, ExecutionTime: executionTime})
+			}
+			c.loads.RecordReport(node.Id, load)
+		}
+	}
+}
+
+func TestLostZoneHealsOnASlowNodeThatIsMostlyIdle(t *testing.T) {
+	c := newZonedCluster(t, 6)
+	slowID := c.listZoneNodes("1")[0]
+	c.reportEvenLoads(0.3, func(node *wire.TopologyNode) bool { return node.Id == slowID })
+	c.setZoneLiveness("0", Dead)
+	_, last := c.planRounds(testHealingRounds + testMoveRounds)
+	require.InDelta(t, 8.0/3, c.loads.getCapacity(slowID), 0.1)
+	require.False(t, last.LacksRoom)
+	require.Equal(t, len(c.Groups), CountReplicas(c.Topology, slowID))
+}
+
+func TestControlGroupHealsOnSaturatedNodes(t *testing.T) {
+	c := newZonedCluster(t, 9)
+	c.reportEvenLoads(0.9, func(*wire.TopologyNode) bool { return false })
+	c.setZoneLiveness("0", Dead)
+	c.planRounds(testHealingRounds + testMoveRounds)
+	control := c.Groups[len(c.Groups)-1]
+	require.Zero(t, (&placer{topology: c.Topology}).countByZone(control.Target)["0"], "replicas of the control group in the lost zone")
+}
+
 func TestNonVoterTakesTheVoteOfASilentNodeInItsZoneOnly(t *testing.T) {
 	c := newZonedCluster(t, 9)
 	c.setZoneLiveness("0", Dead)
