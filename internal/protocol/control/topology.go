@@ -190,6 +190,7 @@ func (c *Control) planMoves(p *placementState) {
 		GetLiveness: c.getLiveness, Groups: make([]*topology.GroupReport, len(next.Groups)),
 		DisableBalancing: c.config.Cluster.DisableBalancing, Loads: &p.loads, BlocksRemoval: p.blocksRemoval,
 		Delays: &p.delays, Zones: p.zones, Distances: &p.distances,
+		MayNameActingLeaders: version.ActingLeaders.AppliesAt(c.getProtocolVersion()),
 	}
 	p.distances.PreferredZone = c.config.Cluster.PreferredZone
 	for index := range next.Groups {

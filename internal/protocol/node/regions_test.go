@@ -122,6 +122,18 @@ func (c *regionCluster) measureCrossCommand() time.Duration {
 	return c.scheduler.GetElapsed() - startTime
 }
 
+// A control leader of the fifth release would never withdraw an acting leader.
+func TestNoActingLeaderIsNamedUntilTheUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	for protocolVersion, isExpected := range map[uint32]bool{version.Fifth: false, version.Sixth: true} {
+		c := startRegionCluster(t, 1, func(cluster *config.Cluster) { cluster.ProtocolVersion = protocolVersion })
+		c.getLeader(0).killProcess()
+		c.scheduler.RunFor(10 * time.Second)
+		actingLeader := c.machines[3].getTopology().Groups[0].ActingLeader
+		require.Equal(t, isExpected, actingLeader != 0, "protocol %d", protocolVersion)
+	}
+}
+
 func TestCommandsTakeTheNearestQuorumsRoundTripThroughTheLossAndReturnOfARegion(t *testing.T) {
 	t.Parallel()
 	near, far := regionRoundTrips["ab"], regionRoundTrips["bc"]

@@ -23,7 +23,7 @@ func (p *planner) planLeaders() (utilizations map[uint32]float64) {
 	p.sortFollowers(isPresent)
 	p.LeaderMoves, utilizations = p.assignLeaders(isPresent, nil)
 	for _, placement := range p.topology.Groups[:len(p.topology.Groups)-1] {
-		if position := findLeaderPosition(ListTargetVoters(placement), isPresent); position > 0 {
+		if position := findLeaderPosition(ListTargetVoters(placement), isPresent); position > 0 && p.MayNameActingLeaders {
 			placement.ActingLeader = placement.Target[position]
 		}
 	}
@@ -42,7 +42,7 @@ func (p *planner) planLeaders() (utilizations map[uint32]float64) {
 
 // ListLeadershipOrder returns the target with its acting leader, if any, first. The caller must not modify it.
 func ListLeadershipOrder(placement *wire.GroupPlacement) []uint32 {
-	// A control leader of the fifth release changes the target, but not the acting leader.
+	// A move that follows planLeaders in the same round can replace the acting leader.
 	if id := placement.GetActingLeader(); slices.Contains(ListTargetVoters(placement), id) {
 		return orderLike(placement.Target, []uint32{id})
 	}

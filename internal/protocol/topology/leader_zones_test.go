@@ -81,11 +81,18 @@ func TestSmallOrBriefChangesOfRoundTripsMoveNothing(t *testing.T) {
 func TestOverloadMovesLeadersToTheNextZoneUntilItEnds(t *testing.T) {
 	c, zones := newRegionCluster(t, 25, 45, 65)
 	c.runFor(rankSettleTime)
+	c.setEvenLoad(210_000)
+	c.runFor(time.Minute)
+	_, byZone := c.countFirstNodes("")
+	require.Greater(t, byZone[zones[0]], byZone[zones[1]])
+	require.Positive(t, byZone[zones[1]])
+	require.Zero(t, byZone[zones[2]], "the next zone has room")
+
 	c.setEvenLoad(260_000)
 	require.Greater(t, c.getMaxUtilization(), 0.8)
 	c.runFor(3 * time.Minute)
 	require.Less(t, c.getMaxUtilization(), 0.72)
-	_, byZone := c.countFirstNodes("")
+	_, byZone = c.countFirstNodes("")
 	require.Greater(t, byZone[zones[1]], byZone[zones[2]])
 	c.requireNoChangeFor(time.Minute)
 

@@ -49,6 +49,8 @@ type Observation struct {
 	Groups []*GroupReport
 	// DisableBalancing permits only the moves of ReasonDead and ReasonDrain.
 	DisableBalancing bool
+	// MayNameActingLeaders is false below version.ActingLeaders.
+	MayNameActingLeaders bool
 	// Loads may be nil. Plan records its round there.
 	Loads *Loads
 	// Zones is nil below version.ZoneHealing. Plan records its round there.

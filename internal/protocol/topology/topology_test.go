@@ -43,7 +43,7 @@ func newClusterWithReplicas(t testing.TB, nodeCount, partitionCount, replicaCoun
 }
 
 func (c *testCluster) observe() Observation {
-	observation := Observation{GetLiveness: func(id uint32) Liveness { return c.liveness[id] }, Zones: c.zones, Loads: c.loads}
+	observation := Observation{GetLiveness: func(id uint32) Liveness { return c.liveness[id] }, Zones: c.zones, Loads: c.loads, MayNameActingLeaders: true}
 	isBehind := func(id uint32) bool { return c.liveness[id] != Alive || c.isLagging[id] }
 	for _, placed := range c.Groups {
 		voters := ListTargetVoters(placed)

@@ -149,8 +149,9 @@ func TestZoneThatReportsButOftenLagsHeals(t *testing.T) {
 
 func TestLostZoneHealsOnlyWhereThereIsRoom(t *testing.T) {
 	for name, exhaust := range map[string]func(*LoadReport){
-		"disk":       func(load *LoadReport) { load.FreeBytes = 3 << 30 },
-		"processors": func(load *LoadReport) { load.BusyShare, load.ProcessShare = 0.78, 0.78 },
+		"disk":        func(load *LoadReport) { load.FreeBytes = 3 << 30 },
+		"processors":  func(load *LoadReport) { load.BusyShare, load.ProcessShare = 0.78, 0.78 },
+		"stolen time": func(load *LoadReport) { load.BusyShare, load.AvailableCores = 1, 1.6 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newZonedCluster(t, 9)
@@ -169,7 +170,7 @@ func TestLostZoneHealsOnlyWhereThereIsRoom(t *testing.T) {
 			c.setZoneLiveness("0", Dead)
 			moves, last := c.planRounds(testHealingRounds + testMoveRounds)
 			// The control group needs no processor time.
-			require.Empty(t, slices.DeleteFunc(moves, func(move Move) bool { return name == "processors" && move.GroupIndex == len(c.Groups)-1 }))
+			require.Empty(t, slices.DeleteFunc(moves, func(move Move) bool { return name != "disk" && move.GroupIndex == len(c.Groups)-1 }))
 			require.True(t, last.LacksRoom)
 			reportLoads(func(*LoadReport) {})
 			c.planRounds(testMoveRounds)
