@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/library/placement"
 	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/node/nodepb"
+	"github.com/nivara-health/quorate/internal/protocol/storage/simdisk"
 )
 
 // startFounder returns a cluster of one node, whose messages to others are lost.
@@ -58,4 +59,24 @@ func TestNodesThatHaveNeverRunCountTowardNoQuorum(t *testing.T) {
 	founder.ConfirmDistribution(func(isOnMajority bool) { results = append(results, isOnMajority) })
 	c.scheduler.RunFor(detectionTime)
 	require.Equal(t, []bool{true}, results)
+}
+
+// The ring of all 23 nodes would give node 12 only neighbors that have never run.
+func TestNodeJoinsAmongNodesThatHaveNeverRun(t *testing.T) {
+	const joiningID, lastID = 12, 23
+	c := startFounder(t)
+	c.isDropped = func(to group.NodeID, _ network.Message) bool {
+		return int(to) >= len(c.machines) || c.machines[to] == nil
+	}
+	grown := *c.config
+	for id := uint32(2); id <= lastID; id++ {
+		c.machines[1].addNode(id)
+		grown.Nodes = append(grown.Nodes, config.Peer{ID: group.NodeID(id), URL: fmt.Sprintf("http://127.0.0.1:%d", id)})
+	}
+	grown.Nodes = grown.Nodes[:joiningID]
+	joining := &machine{cluster: c, id: joiningID, disk: simdisk.New(c.scheduler)}
+	c.config, c.machines = &grown, append(append(c.machines, make([]*machine, joiningID-len(c.machines))...), joining)
+	joining.startProcess()
+	c.scheduler.RunFor(time.Minute)
+	require.True(t, joining.IsReady())
 }

@@ -22,9 +22,8 @@ var ringOffsets = []int{1, 3, 8, 22, 57, 130, 340}
 // IsFullMesh reports whether, among memberCount nodes, each is a neighbor of every other.
 func IsFullMesh(memberCount int) bool { return memberCount <= maxFullMeshSize }
 
-// listRing returns the nodes that have not been removed, with the zones alternating.
-func listRing(t *wire.Topology) []uint32 {
-	members := ListMembers(t)
+// listRing returns the IDs of members, with the zones alternating. It reorders members.
+func listRing(members []*wire.TopologyNode) []uint32 {
 	ranks, zoneSizes := map[uint32]int{}, map[string]int{}
 	for _, node := range members {
 		ranks[node.Id] = zoneSizes[node.Zone]
@@ -41,9 +40,14 @@ func listRing(t *wire.Topology) []uint32 {
 }
 
 // ListNeighbors returns, in ascending order, the nodes with which id gossips:
-// those that share a group with it, and at most 14 on a ring. The relation is symmetric.
+// those that share a group with it, and at most 14 on a ring. The relation is symmetric among the nodes of the ring.
+// Beyond a full mesh the ring omits the unstarted nodes, which could otherwise be all the neighbors of a running one. They have the whole ring.
 func ListNeighbors(t *wire.Topology, id group.NodeID) []group.NodeID {
-	ring := listRing(t)
+	members := ListMembers(t)
+	if !IsFullMesh(len(members)) {
+		members = ListStartedMembers(t)
+	}
+	ring := listRing(members)
 	neighbors, position := ring, slices.Index(ring, uint32(id))
 	if !IsFullMesh(len(ring)) && position >= 0 {
 		neighbors = nil
@@ -71,6 +75,6 @@ func ListGroupNodes(placement *wire.GroupPlacement) []uint32 {
 // order of preference. The control replicas come first, because dead ones are replaced.
 func ListCoordinators(t *wire.Topology) []group.NodeID {
 	control := slices.Sorted(slices.Values(t.Groups[len(t.Groups)-1].Replicas))
-	spares := subtractIDs(listRing(t), control)
+	spares := subtractIDs(listRing(ListStartedMembers(t)), control)
 	return DecodeNodeIDs(slices.Concat(control, spares[:min(len(spares), spareCoordinatorCount)]))
 }

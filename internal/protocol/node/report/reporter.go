@@ -113,8 +113,12 @@ func (r *Reporter) openStandbyConnections() {
 
 // SendReport tells the control group's leader that this node runs, and the voters of the groups that it leads.
 func (r *Reporter) SendReport(load *nodepb.LoadReport) {
-	leader := r.Directory.GetControl().GetLeader()
-	if leader == 0 {
+	var receivers []group.NodeID
+	if controlGroup := r.Directory.GetControl(); controlGroup.GetLeader() != 0 {
+		receivers = []group.NodeID{controlGroup.GetLeader()}
+	} else if topology.FindNode(r.GetTopology(), uint32(r.NodeID)).GetIsUnstarted() {
+		receivers = controlGroup.GetReplicas() // It may get no heartbeat, and so learn of no leader, before its first report.
+	} else {
 		return
 	}
 	report := &nodepb.NodeReport{Load: load, BlocksRemoval: r.isRemovalBlocked.Load(), RoundTrips: r.listZoneRoundTrips(), PeerDelays: r.listPeerDelays()}
@@ -133,7 +137,9 @@ func (r *Reporter) SendReport(load *nodepb.LoadReport) {
 			})
 		}
 	}
-	r.Network.Send(leader, network.LaneUrgent, nodepb.EncodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_NodeReport{NodeReport: report}}))
+	for _, receiver := range receivers {
+		r.Network.Send(receiver, network.LaneUrgent, nodepb.EncodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_NodeReport{NodeReport: report}}))
+	}
 }
 
 // HandleReport passes a node's report to the hosted replica of the control group.
