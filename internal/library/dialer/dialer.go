@@ -10,6 +10,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"strings"
 	"time"
 )
 
@@ -28,7 +29,24 @@ func DialContext(ctx context.Context, network, address string) (net.Conn, error)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
-	return dialConcurrently(ctx, network, hosts, port)
+	return dialConcurrently(ctx, network, alternateFamilies(hosts), port)
+}
+
+// alternateFamilies keeps the order within IPv4 and IPv6, and begins with the first of hosts. A family without a working
+// route would otherwise delay each connection once for every address that it has.
+func alternateFamilies(hosts []string) (ordered []string) {
+	var first, other []string
+	for _, host := range hosts {
+		if strings.Contains(host, ":") == strings.Contains(hosts[0], ":") {
+			first = append(first, host)
+		} else {
+			other = append(other, host)
+		}
+	}
+	for ; len(first) > 0; first, other = other, first[1:] {
+		ordered = append(ordered, first[0])
+	}
+	return append(ordered, other...)
 }
 
 // dialConcurrently returns the first connection, or else the first error. hosts is not empty.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -95,4 +96,21 @@ func TestOneTimeoutClosesAllSilentConnections(t *testing.T) {
 	generation.Add(1)
 	require.Error(t, sendRequest(2*minSilence))
 	require.NoError(t, sendRequest(10*time.Second))
+}
+
+func TestSecondAttemptUsesTheOtherAddressFamily(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	port := listener.Addr().(*net.TCPAddr).Port
+	dropConnectionAttempts(t, port)
+	// In their order, these IPv6 forms of the silent address would take longer than the timeout.
+	const timeout = 10 * time.Second
+	setHostAddresses(t, append(slices.Repeat([]string{"::ffff:127.0.0.9"}, int(2*timeout/attemptDelay)), "127.0.0.1")...)
+
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	connection, err := DialContext(ctx, "tcp", "node.test:"+strconv.Itoa(port))
+	require.NoError(t, err)
+	require.NoError(t, connection.Close())
 }
