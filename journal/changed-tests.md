@@ -1267,3 +1267,34 @@ A model that wrote none of these has read their diffs.
 | `TestRevocationHoldsOnlyTheJobsOfItsToken` no longer expects a pause | **Weaker:** the command still pauses jobs before `finalize-upgrade`, and nothing tested that. The test of mixed builds does now. |
 | `TestSharedClaimIDsFollowTheModelThroughExpiry` has the new duplicate rule | It never changed a date, and [hid a second payment](bugs/tenant_squats_ids.md). It does now. |
 | `TestHeldJobsWaitAndTakeNoSlot` counts the blocked timers in the status, and requires that none is listed | That follows [a fix](bugs/revoked_token_keeps_timers.md) by this reader, so it has had no second one. |
+
+## Second reading of the tests that were weakened from `3cee434d` to `0ce8378c`
+
+A model that wrote none of these changes read their diffs.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `localcluster.NewClient` raised `OverloadTimeout` to 30 s for every test | Weaker. | The tests of `e2e` and `daemon` have the users' default. The checker's auxiliary requests and the demo keep 30 s, and state why. The TypeScript client's cluster tests still have 30 s. A workload sends a refused command again by itself, so a slow machine does not fail it. |
+| `client/fairness_test.go` counted refusals in its p99, and dropped the bound of five times the median | Weaker, although [an earlier reading](#second-reading-of-the-clients-overload-timeout-and-of-checkpoints-in-a-drain) called it stricter: at three times the capacity, two thirds of the samples were refusals. | Both old bounds apply again, to the receipts alone, beside the new ones. |
+| `TestRecordBeforeTheEndOfTheKeptHistoryBarsUntilItsLossIsAcknowledged` no longer required service during a later hold | Its mechanism is gone: the command gate has replaced the bars and their records. | None |
+| `TestReadsOfAColdStartShareTheirRoundTrips` allows 10 round trips instead of 7 | The work grew, and the test did not get looser: `40414f4f` added five round trips that check a sole endpoint, and lowered the allowance for the others from 7 to 5. | None |
+| `verifyTodaysClaimsModule` retried every error | It was weaker. Since `72d58d7f` it deploys once, and retries nothing. | None |
+| The simulator accepted `invalid_cursor` across an upgrade | Gone, with the service of protocol 4. | None |
+| It accepts `too_old` for one event of a declined transfer | As strict: only for the acceptance of a transfer that the operator has declined, and it then requires the review, which it did not before. | None |
+| It accepts a second sequence of statuses | As strict: it removes one exact prefix, and only for a lost transfer that the operator has resent, which is a second payment. | None |
+| Its `prune` accepted every history | It was weaker. `pruneBackups` now runs the product's check, and only an outage of the archive may fail it. | None |
+| The claims model follows the module's rule for moving a plan year's totals | Weaker: a fault of that rule was in both. | `modeltest` also derives the totals from the claims' service dates, after every command. With the refusal of a split removed from both the module and the model, 48 of its 150 seeds fail, all in that check. Which updates are refused is still the same rule in both. |
+
+## Second reading of package state, unstarted nodes and spares
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict | Action |
+|---|---|---|
+| The tests of the alias analysis are deleted, and cases at run time replace them | Their mechanism is gone, but the replacement had a gap: the analysis had refused a write through a standard iterator. | [Fixed](bugs/standard_iterator_hides_state.md), with five more cases |
+| A `sync.Once` that fires in a run, and the first use of a `sync.Map`, are rejections | Stricter | None |
+| `TestFounderOfAGrownClusterNeedsPeersToTrustItsClock` lets the added node report once | As strict: the assertion is the same, and a new test has the node that never ran. | None |
+| `TestOnlyConfirmedLeadersShowThatNothingIsArchived` accepts a leader that does not serve | As strict. The answer is from committed state once the leadership is confirmed, and the test now fails without that confirmation. No leader serves before the archive exists. | None |
+| The seeds with spares have no uneven rollback | Narrower. It hides no broken promise, since a group without any disk needs a restore. But spares never meet an uneven rollback that leaves them a replica. | None; the gap remains |
+| `requireSameEpochs`, and the wait for a rebooted machine, omit a spare without a first epoch | As strict for every group that had one. `verifySpares` still requires that each spare serves in the end. | None |
+| The simulated processors charge an idle spare nothing | Right, as the model charged by role and not by work. No limit or assertion changed. | None |
