@@ -32,10 +32,21 @@ const (
 // ErrLocked means that another process has the node's marker open.
 var ErrLocked = errors.New("another process on this machine runs the same node")
 
-// GetDirectory returns the directory that systemd provides, or else one for this user in shared memory.
+// GetDirectory returns RUNTIME_DIRECTORY, or /dev/shm without it. In one that users share, it returns this user's subdirectory.
 func GetDirectory() string {
 	runtimeDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
-	return cmp.Or(runtimeDirectory, fmt.Sprintf("/dev/shm/quorate-%d", os.Geteuid()))
+	if runtimeDirectory != "" && !isSafelyShared(runtimeDirectory) {
+		return runtimeDirectory
+	}
+	return filepath.Join(cmp.Or(runtimeDirectory, "/dev/shm"), fmt.Sprintf("quorate-%d", os.Geteuid()))
+}
+
+// isSafelyShared reports whether other users can write to directory, but cannot rename this user's entries.
+// A user who could would be able to hide a marker from one process, and to put it back for an old copy of the data.
+func isSafelyShared(directory string) bool {
+	var status unix.Stat_t
+	return unix.Stat(directory, &status) == nil && status.Mode&0o022 != 0 && status.Mode&unix.S_ISVTX != 0 &&
+		(status.Uid == 0 || int(status.Uid) == os.Geteuid())
 }
 
 // GetPath depends on neither the config's path nor the data directory, so that every copy of a node uses one marker.

@@ -110,3 +110,24 @@ func TestGrownFileKeepsItsRecords(t *testing.T) {
 		require.NoError(t, file.Close())
 	}
 }
+
+func TestSharedRuntimeDirectoryIsUsedOnlyWithTheStickyBit(t *testing.T) {
+	for mode, isUsable := range map[os.FileMode]bool{
+		0o700: true, 0o777 | os.ModeSticky: true, 0o777 | os.ModeSticky | os.ModeSetgid: true, 0o777: false, 0o770: false,
+	} {
+		directory := filepath.Dir(createPath(t))
+		require.NoError(t, os.Chmod(directory, mode))
+		t.Setenv("RUNTIME_DIRECTORY", directory)
+		path := GetPath(GetDirectory(), "cluster", 1)
+		file, err := Open(path, "boot", 1)
+		if !isUsable {
+			require.ErrorContains(t, err, "only user", mode)
+			continue
+		}
+		require.NoError(t, err, mode)
+		file.Marker.StoreGroup(0, []byte("record"))
+		require.NoError(t, file.Close())
+		require.Equal(t, "record", loadRecord(t, GetPath(GetDirectory(), "cluster", 1), "boot"), mode)
+		require.Equal(t, mode == 0o700, filepath.Dir(path) == directory, mode)
+	}
+}
