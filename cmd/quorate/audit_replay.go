@@ -38,7 +38,7 @@ type auditReplayCommand struct {
 	BackupURL     string     `and:"backup" placeholder:"URL" help:"Begin at a backup in this location, instead of at the first entry."`
 	BackupKeyFile string     `and:"backup" placeholder:"FILE" help:"Encryption keys of the backups."`
 	Backup        string     `placeholder:"NAME" help:"With --backup-url, the backup. The default is the newest from before the period."`
-	WorkDir       string     `type:"existingdir" placeholder:"DIR" help:"Directory for the replayed state, which is not encrypted and is removed at the end. The default is the system's temporary directory."`
+	WorkDir       string     `type:"existingdir" placeholder:"DIR" help:"Directory for the replayed state, which is encrypted and is removed at the end. The default is the system's temporary directory."`
 }
 
 func (c *auditReplayCommand) Run(ctx context.Context) (err error) {
