@@ -54,7 +54,10 @@ func Open(ctx context.Context, configuration Config) (*Store, error) {
 func openBackend(ctx context.Context, configuration Config) (Backend, error) {
 	if configuration.IsS3() {
 		bucket, err := openS3(ctx, configuration)
-		return NewBucketBackend(bucket), err
+		if err != nil {
+			return nil, err
+		}
+		return NewBucketBackend(bucket), nil
 	}
 	directory, err := config.MakeAbsolutePath(configuration.URL)
 	return directoryBackend{path: directory}, err

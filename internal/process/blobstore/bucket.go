@@ -29,26 +29,41 @@ type bucketBackend struct {
 	bucket *blob.Bucket
 	// isShared is set in the result of Pin, which must not close bucket.
 	isShared bool
+	// uploads is nil unless bucket is in S3.
+	uploads *multipartUploads
 }
 
 // NewBucketBackend returns a Backend that owns bucket.
-func NewBucketBackend(bucket *blob.Bucket) Backend { return bucketBackend{bucket: bucket} }
+func NewBucketBackend(bucket *blob.Bucket) Backend {
+	backend := bucketBackend{bucket: bucket}
+	if client := (*s3.Client)(nil); bucket.As(&client) {
+		backend.uploads = newMultipartUploads(client)
+	}
+	return backend
+}
 
 func (bucketBackend) Create(context.Context) error { return nil }
 
 func (b bucketBackend) Pin(context.Context) (Backend, error) {
-	return bucketBackend{b.bucket, true}, nil
+	return bucketBackend{b.bucket, true, b.uploads}, nil
 }
 
 func (b bucketBackend) Close() error {
 	if b.isShared {
 		return nil
 	}
+	if b.uploads != nil {
+		b.uploads.waitForUploads()
+	}
 	return b.bucket.Close()
 }
 
 func (b bucketBackend) Write(ctx context.Context, name string, content []byte) error {
-	return b.bucket.WriteAll(ctx, name, content, &blob.WriterOptions{ContentType: "application/octet-stream"})
+	options := &blob.WriterOptions{ContentType: "application/octet-stream"}
+	if b.uploads != nil && len(content) >= minMultipartBytes {
+		return b.uploads.writeObject(ctx, b.bucket, name, content, options)
+	}
+	return b.bucket.WriteAll(ctx, name, content, options)
 }
 
 func (b bucketBackend) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
