@@ -105,7 +105,9 @@ func Run(ctx context.Context, options Options) error {
 		}
 		err := provision.CheckIdentity(nodeConfig, disk)
 		if err == nil {
-			err = bootstrap.RemoveRestoredMarker(ctx, options.ConfigPath, nodeConfig, logger)
+			err = next.runSlowStep(archiveReason, func() error {
+				return bootstrap.RemoveRestoredMarker(ctx, options.ConfigPath, nodeConfig, logger)
+			})
 		}
 		if err == nil {
 			err = next.firstStart.WaitForChosenLocation(ctx)
@@ -117,7 +119,7 @@ func Run(ctx context.Context, options Options) error {
 			err = next.run(ctx)
 		}
 		if isDiskFull(err) {
-			if err := space.waitForSpace(ctx, err); err != nil || ctx.Err() != nil {
+			if err := next.runSlowStep(diskSpaceReason, func() error { return space.waitForSpace(ctx, err) }); err != nil || ctx.Err() != nil {
 				return err
 			}
 			continue

@@ -125,8 +125,11 @@ func (i *instance) run(ctx context.Context) (err error) {
 	}
 	i.faults = make(chan error, 1)
 	var stopWatching func()
-	i.successors, stopWatching, err = successor.StartWatch(ctx, successor.WatchConfig{
-		Archive: i.ledgerArchive, Node: i.config, ConfigPath: i.configPath, Logger: i.logger, GetUptime: systemUptime.getUptime, OnFault: i.reportFault,
+	err = i.runSlowStep(successorReason, func() (err error) {
+		i.successors, stopWatching, err = successor.StartWatch(ctx, successor.WatchConfig{
+			Archive: i.ledgerArchive, Node: i.config, ConfigPath: i.configPath, Logger: i.logger, GetUptime: systemUptime.getUptime, OnFault: i.reportFault,
+		})
+		return err
 	})
 	if errors.Is(err, context.Canceled) {
 		return nil
@@ -137,14 +140,18 @@ func (i *instance) run(ctx context.Context) (err error) {
 	defer i.openRestartMarker()()
 	i.runtime, i.entryMemory = systemloop.NewAligned(health.TickPeriod), storage.NewEntryMemory()
 	// The store opens first: while it verifies its data, peers are refused at once instead of timing out.
-	if i.store, err = storage.Open(storage.Options{
-		Limits: storage.Limits{LogBytes: i.config.LogBytes}.ScaleCaches(i.config.CacheScale),
-		Disk:   i.disk, Runtime: i.runtime, Logger: i.logger,
-		OnFault: i.reportFault, RestartMarker: i.restartMarker, EntryMemory: i.entryMemory,
-		MapSpillFile: func(byteCount int) ([]byte, func(), error) {
-			return osdisk.MapSpillFile(i.config.DataDirectory, byteCount)
-		},
-	}); err != nil {
+	err = i.runSlowStep(storeReason, func() (err error) {
+		i.store, err = storage.Open(storage.Options{
+			Limits: storage.Limits{LogBytes: i.config.LogBytes}.ScaleCaches(i.config.CacheScale),
+			Disk:   i.disk, Runtime: i.runtime, Logger: i.logger,
+			OnFault: i.reportFault, RestartMarker: i.restartMarker, EntryMemory: i.entryMemory,
+			MapSpillFile: func(byteCount int) ([]byte, func(), error) {
+				return osdisk.MapSpillFile(i.config.DataDirectory, byteCount)
+			},
+		})
+		return err
+	})
+	if err != nil {
 		i.runtime.Stop()
 		return err
 	}
@@ -282,13 +289,13 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 		ListArchiveLocations: i.listLocations, AssessArchive: i.assessArchive, Links: i.node, AllowsSpares: i.config.AllowsSpares,
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
 		Webhooks: i.gatewayClient, Issuer: verifier, TenantRequestsPerSecond: i.config.Cluster.GetTenantRequestsPerSecond(),
-		Logger: i.logger, ReadLog: readLog,
+		Logger: i.logger, ReadLog: readLog, ExplainUnreadiness: i.explainUnreadiness,
 		Metrics: metrics.newHandler(func(emit emitter) {
 			i.collectHost(emit, host, clientServer)
 			collectReadLog(emit, readLog.GetStatistics())
 		}),
 	})
-	httpServer := &http.Server{Handler: i.createHandler(clientServer, self.URL, host), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}
+	httpServer := &http.Server{Handler: i.createHandler(clientServer, self.URL, host), ErrorLog: newHTTPErrorLog(i.logger)}
 	server.ConfigureHTTPServer(httpServer)
 	defer httpServer.Close()
 	defer clientServer.Close()

@@ -43,3 +43,13 @@ func (i *instance) isReachedByPeer() bool {
 	}
 	return false
 }
+
+// explainUnreadiness implements server.Config.ExplainUnreadiness.
+func (i *instance) explainUnreadiness() string {
+	ids := i.transport.ListPeersWithoutRoute()
+	if len(ids) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the peers %v cannot reach its registered URL, which must work before the node is ready; "+
+		"in Kubernetes, set publishNotReadyAddresses on the Service", ids)
+}

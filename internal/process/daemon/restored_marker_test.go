@@ -251,3 +251,17 @@ func TestLateFounderJoinsPeersWithoutAnEpoch(t *testing.T) {
 		node.waitForMetric("quorate_ready 1")
 	}
 }
+
+func TestStartThatCannotReadTheArchiveIsLiveAndNamesTheCause(t *testing.T) {
+	node := createNodes(t, 1, nil)[0]
+	path := filepath.Join(filepath.Dir(node.ConfigPath), provision.DefaultArchiveName)
+	require.NoError(t, errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, 0o600)))
+	node.start()
+	node.waitForMetric("quorate_ready 0")
+	node.requireStatus(http.StatusOK, http.MethodGet, "/healthz", "")
+	node.requireStatus(http.StatusServiceUnavailable, http.MethodPost, "/v1/bootstrap", node.token)
+	_, body := node.sendRequest(http.MethodGet, "/readyz", "")
+	require.Contains(t, body, archiveReason)
+	require.NoError(t, os.Remove(path))
+	node.waitForMetric("quorate_ready 1")
+}

@@ -89,6 +89,8 @@ type Config struct {
 	Webhooks Webhooks
 	// AllowsSpares is that of config.Node.
 	AllowsSpares bool
+	// ExplainUnreadiness, unless it is nil, returns a known reason why the node is not ready, or "".
+	ExplainUnreadiness func() string
 	// Metrics serves /metrics and Profiler serves /debug/pprof/, if they are set.
 	Metrics, Profiler http.Handler
 	Logger            *slog.Logger
@@ -105,6 +107,7 @@ type Server struct {
 	assessArchive        func(zone string) client.ArchiveSurvival
 	links                Links
 	listArchiveLocations func() []client.ArchiveLocation
+	explainUnreadiness   func() string
 	processID            string
 	logger               *slog.Logger
 	router               http.Handler
@@ -130,7 +133,7 @@ type methods map[string]endpoint
 
 // New returns a Server.
 func New(config Config) *Server {
-	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default())}
+	s := &Server{backend: config.Backend, nodeID: config.NodeID, explainUnreadiness: config.ExplainUnreadiness, logger: cmp.Or(config.Logger, slog.Default())}
 	s.links = cmp.Or[Links](config.Links, localLinks{})
 	s.requestMemory, s.streamMemory = fairshare.NewBudget(tenantPercent), fairshare.NewBudget(tenantPercent)
 	s.authorizer = &authorizer{
@@ -215,6 +218,11 @@ func (s *Server) getReadiness(w http.ResponseWriter, r *http.Request) (any, *pro
 		w.Header().Set(protocol.HeaderTime, strconv.FormatInt(time.Unix(0, unixNanos).UnixMilli(), 10))
 	}
 	if s.lifetime.Err() != nil || !s.backend.IsReady() {
+		if s.explainUnreadiness != nil {
+			if reason := s.explainUnreadiness(); reason != "" {
+				return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "node %v is not ready: %s", s.nodeID, reason)
+			}
+		}
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "node %v is not ready", s.nodeID)
 	}
 	return getHealth(w, r)

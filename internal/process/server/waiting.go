@@ -16,7 +16,7 @@ type WaitingConfig struct {
 	Reason      string
 	Credentials *access.Registry
 	Metrics     http.Handler
-	// Bootstrap records action, and then allows the node to found its groups.
+	// Bootstrap records action, and then allows the node to found its groups. It is nil until the node can accept that request.
 	Bootstrap func(action *wire.OperatorAction) error
 }
 
@@ -34,6 +34,10 @@ func NewWaitingHandler(config WaitingConfig) http.Handler {
 		}
 	})
 	mux.HandleFunc("POST /v1/bootstrap", func(w http.ResponseWriter, r *http.Request) {
+		if config.Bootstrap == nil {
+			refusal.write(w)
+			return
+		}
 		credential := config.findCredential(r, access.RoleAdmin)
 		if credential == nil {
 			newProblem(wire.Code_CODE_UNAUTHENTICATED, "expected the token of the cluster's creation").write(w)

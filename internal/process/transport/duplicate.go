@@ -17,9 +17,6 @@ import (
 	"github.com/nivara-health/quorate/internal/contract/network"
 )
 
-// duplicateByte replaces an acknowledgement, which is 0, to a process that is refused.
-const duplicateByte = 1
-
 // ErrDuplicateNode means that a peer has found another process at this node's registered address.
 var ErrDuplicateNode = errors.New("another process with this node's identity answers at its registered URL")
 
@@ -111,6 +108,7 @@ func (t *Transport) refuseDuplicate(source *peer, connection net.Conn, processID
 	case err != nil && !source.inbound.isHeard():
 		if isAddressCurrent {
 			t.recordUnconfirmedProcess(source, err)
+			sendRefusal(connection, unconfirmedByte)
 		}
 		return isAddressCurrent
 	}
@@ -121,11 +119,15 @@ func (t *Transport) refuseDuplicate(source *peer, connection net.Conn, processID
 	}
 	// Without an answer from the registered address, either process may be the clone, so neither is told to exit.
 	if err == nil && isAddressCurrent {
-		_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
-		_, _ = connection.Write([]byte{duplicateByte})
-		_, _ = io.Copy(io.Discard, connection) // Closing first would reset the connection and lose duplicateByte.
+		sendRefusal(connection, duplicateByte)
 	}
 	return true
+}
+
+func sendRefusal(connection net.Conn, refusal byte) {
+	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
+	_, _ = connection.Write([]byte{refusal})
+	_, _ = io.Copy(io.Discard, connection) // Closing first would reset the connection and lose refusal.
 }
 
 // recordUnconfirmedProcess counts no duplicate, because a restart behind a one-way partition looks the same.

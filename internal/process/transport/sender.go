@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -149,7 +148,13 @@ func (s *sender) run() {
 
 func (s *sender) runConnection() (shouldRedial bool) {
 	wasInUse := s.checkInUse()
+	dialTime := time.Now()
 	connection, err := s.transport.dialPeer(s.peer, s.lane)
+	if err != nil {
+		s.peer.failedDialTime.Store(&dialTime)
+	} else {
+		s.peer.failedDialTime.Store(nil)
+	}
 	if err != nil && wasInUse {
 		s.discardAndRefuse()
 		s.recordDialFailure(err)
@@ -199,9 +204,7 @@ func (s *sender) sendFrames(connection net.Conn) (isIdle bool) {
 	failed := make(chan struct{})
 	go func() {
 		defer close(failed)
-		if isDuplicate := readAcknowledgements(connection); isDuplicate && s.transport.config.OnFault != nil {
-			s.transport.config.OnFault(fmt.Errorf("%w, as %s has found; stop the copy for good", ErrDuplicateNode, s.peer.id))
-		}
+		s.readAcknowledgements(connection)
 	}()
 	defer func() {
 		_ = connection.Close()
@@ -247,15 +250,14 @@ func (s *sender) writeBlocking(isPingDue bool) (isIdle bool, err error) {
 }
 
 // readAcknowledgements closes connection, which interrupts a blocked write, once the peer stops acknowledging.
-func readAcknowledgements(connection net.Conn) (isDuplicate bool) {
+func (s *sender) readAcknowledgements(connection net.Conn) {
 	defer connection.Close()
 	buffer := make([]byte, 64)
 	for connection.SetReadDeadline(time.Now().Add(acknowledgementTimeout)) == nil {
-		if _, err := connection.Read(buffer); err != nil || buffer[0] == duplicateByte {
-			return err == nil
+		if _, err := connection.Read(buffer); err != nil || s.transport.receiveAcknowledgement(s.peer, buffer[0]) {
+			return
 		}
 	}
-	return false
 }
 
 // writeQueue requires writeMutex.

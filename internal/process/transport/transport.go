@@ -108,6 +108,8 @@ type peer struct {
 	isDuplicateLogged   atomic.Bool
 	isUnconfirmedLogged atomic.Bool
 	inbound             inboundConnections
+	// failedDialTime is when the last dial began, if it has failed. noRouteTime is when the peer last reported the same.
+	failedDialTime, noRouteTime atomic.Pointer[time.Time]
 }
 
 // New returns a Transport. Call SetReceiver before any other method.
@@ -209,7 +211,7 @@ func (t *Transport) serveConnection(requestContext context.Context, connection n
 		return
 	}
 	connlimit.MarkAuthenticated(requestContext, connlimit.RolePeer)
-	reader := &acknowledgingReader{Conn: connection}
+	reader := &acknowledgingReader{Conn: connection, source: source, acceptTime: time.Now()}
 	source.inbound.replaceConnection(exchange.lane, reader, exchange.dialerProcessID)
 	for _, sender := range source.senders {
 		sender.resumeAccepting()
@@ -252,6 +254,8 @@ func (t *Transport) receiveFrames(source *peer, lane network.Lane, reader *bufio
 // acknowledgingReader acknowledges bytes, not frames, so that a large frame on a slow link is not a timeout.
 type acknowledgingReader struct {
 	net.Conn
+	source     *peer
+	acceptTime time.Time
 	// lastAcknowledgement is nil before the first bytes, and once the connection has failed.
 	lastAcknowledgement atomic.Pointer[time.Time]
 }
@@ -263,7 +267,7 @@ func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
 	} else if !r.hasAcknowledgedWithin(acknowledgementInterval) {
 		r.lastAcknowledgement.Store(new(time.Now()))
 		// A failed write surfaces in a later read, after the bytes that have arrived.
-		_, _ = r.Write([]byte{0})
+		_, _ = r.Write([]byte{r.source.chooseAcknowledgement(r.acceptTime)})
 	}
 	return count, err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/network"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
+	"github.com/nivara-health/quorate/internal/verify/portrange/porttest"
 )
 
 // checkCloneIsRefused starts two processes of node 1, whose registered address node 2 cannot reach.
@@ -74,4 +75,19 @@ func TestProcessAtAnUnconfirmedAddressMakesNoOtherExit(t *testing.T) {
 		registered.Send(1, network.LaneUrgent, newMessage("from the registered URL"))
 		return t.Failed() || acceptor.GetStatistics().DuplicateCount > 2
 	}, time.Minute, time.Millisecond)
+}
+
+func TestNodeLearnsThatAPeerCannotReachIt(t *testing.T) {
+	for _, isRefused := range []bool{false, true} {
+		config := newConfig(2, porttest.ReserveAddresses(t, 1)[0])
+		config.AreAddressesCurrent = func() bool { return isRefused }
+		acceptor := startNode(t, openListener(t, "127.0.0.1:0"), config)
+		node := startNode(t, openListener(t, "127.0.0.1:0"), newConfig(1, acceptor.address))
+		require.Eventually(t, func() bool {
+			node.Send(2, network.LaneUrgent, newMessage("request"))
+			acceptor.Send(1, network.LaneUrgent, newMessage("reply"))
+			return len(node.ListPeersWithoutRoute()) == 1
+		}, testTimeout, pollInterval)
+		require.Equal(t, isRefused, len(acceptor.messages) == 0)
+	}
 }
