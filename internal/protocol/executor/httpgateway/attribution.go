@@ -79,6 +79,10 @@ func (w *worker) attributeReply(next *job, reply *executor.Reply, headerKey stri
 	if !call.IsLookup && reply.Status/100 == 2 && w.endpoint.echoesSendKeys.Load() != hasKey {
 		w.endpoint.echoesSendKeys.Store(hasKey)
 	}
+	if w.endpoint.isForwarded && !hasKey && reply.Status/100 != 2 {
+		*reply = discardProxyReply(reply)
+		return false
+	}
 	if hasOtherKey || !hasKey && w.responseCount > 0 {
 		*reply = executor.Reply{Status: reply.Status, RetryAfter: reply.RetryAfter, IsUnattributed: true}
 		// An expired credential would otherwise give an unknown outcome to one send on every idle connection.

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -35,7 +37,9 @@ type Client struct {
 	GetUnixNanos func() int64
 	// MaxConnectionCount is divided equally among the gateways, and then among their URLs. Set it before AddGateways.
 	MaxConnectionCount int
-	gatewayCount       int
+	// SelectProxy defaults to http.ProxyFromEnvironment. Replace it only before AddGateways.
+	SelectProxy  func(*http.Request) (*url.URL, error)
+	gatewayCount int
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -63,7 +67,7 @@ type job struct {
 func New() *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
-		GetUnixNanos: func() int64 { return time.Now().UnixNano() }, MaxConnectionCount: math.MaxInt,
+		GetUnixNanos: func() int64 { return time.Now().UnixNano() }, MaxConnectionCount: math.MaxInt, SelectProxy: http.ProxyFromEnvironment,
 		ctx: ctx, cancel: cancel, profiles: map[string]*profile{},
 	}
 }
@@ -151,7 +155,7 @@ func (c *Client) reloadProfile(gateway *config.Gateway) error {
 	if current := c.getProfile(gateway); err != nil || current != nil && current.files == files {
 		return err
 	}
-	created, err := newProfile(gateway, files, c.MaxConnectionCount/c.gatewayCount)
+	created, err := newProfile(gateway, files, c.MaxConnectionCount/c.gatewayCount, c.SelectProxy)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -43,7 +42,9 @@ var invisiblePattern = regexp.MustCompile(`[^!-~]+`)
 
 // endpoint is a parsed gateway URL.
 type endpoint struct {
-	address string
+	// address is the proxy's, if there is one. It then either gets tunnelRequest, or isForwarded is true.
+	address, tunnelRequest string
+	isForwarded            bool
 	// tlsConfig is nil for an http URL.
 	tlsConfig *tls.Config
 	// lookupTarget is target with an idempotency_key parameter that lacks its value.
@@ -68,7 +69,7 @@ type endpoint struct {
 }
 
 // parseEndpoint takes headers as lines that each end in CRLF.
-func parseEndpoint(rawURL, headers string, tlsConfig *tls.Config) (*endpoint, error) {
+func parseEndpoint(rawURL, headers string, tlsConfig *tls.Config, selectProxy proxySelector) (*endpoint, error) {
 	parsed, err := url.Parse(rawURL)
 	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		// The parser's error would quote the URL's password.
@@ -107,11 +108,9 @@ func parseEndpoint(rawURL, headers string, tlsConfig *tls.Config) (*endpoint, er
 		if strings.Contains("\n"+headers, "\nAuthorization:") {
 			return nil, errors.New("gateway URL has user information, and a file gives another Authorization header")
 		}
-		password, _ := parsed.User.Password()
-		credentials := base64.StdEncoding.EncodeToString([]byte(parsed.User.Username() + ":" + password))
-		result.commonHeaders += "Authorization: Basic " + credentials + "\r\n"
+		result.commonHeaders += "Authorization: " + formatBasicCredentials(parsed.User) + "\r\n"
 	}
-	return result, nil
+	return result, result.configureProxy(parsed, selectProxy)
 }
 
 func (e *endpoint) appendRequest(request []byte, call *executor.Call) []byte {
@@ -236,6 +235,12 @@ func (w *worker) openConnection(ctx context.Context, deadline time.Time) error {
 	socket, err := dialSocket(dialContext, w.endpoint.address)
 	if err != nil {
 		return err
+	}
+	if w.endpoint.tunnelRequest != "" {
+		if err := openTunnel(dialContext, socket, w.endpoint.tunnelRequest); err != nil {
+			_ = socket.Close()
+			return err
+		}
 	}
 	var connection net.Conn = socket
 	if w.endpoint.tlsConfig != nil {

@@ -87,7 +87,7 @@ func readTextFile(path string) (string, error) {
 	return text, err
 }
 
-func newProfile(gateway *config.Gateway, files credentialFiles, maxConnectionCount int) (*profile, error) {
+func newProfile(gateway *config.Gateway, files credentialFiles, maxConnectionCount int, selectProxy proxySelector) (*profile, error) {
 	headers, err := files.formatHeaders()
 	if err = cmp.Or(err, gateway.CheckEncryption()); err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func newProfile(gateway *config.Gateway, files credentialFiles, maxConnectionCou
 	endpoints := map[string]*endpoint{}
 	for _, rawURL := range []string{gateway.URL, gateway.LookupURL, gateway.ListURL, gateway.BulkURL} {
 		rawURL = cmp.Or(rawURL, gateway.URL)
-		if endpoints[rawURL], err = parseEndpoint(rawURL, headers, tlsConfig); err != nil {
+		if endpoints[rawURL], err = parseEndpoint(rawURL, headers, tlsConfig, selectProxy); err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package httpgateway
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,11 +15,11 @@ func TestUnencryptedOrIncompleteURLIsRefused(t *testing.T) {
 		"list_url is an http URL": {URL: "https://bank.invalid/payouts", ListURL: "HTTP://bank.invalid/payments"},
 		"lacks its path":          {URL: "https://bank.invalid" + config.OmittedTargetPrefix + "01234567"},
 	} {
-		_, err := newProfile(&gateway, credentialFiles{}, 1)
+		_, err := newProfile(&gateway, credentialFiles{}, 1, http.ProxyURL(nil))
 		require.ErrorContains(t, err, expected)
 	}
 	for _, gateway := range []config.Gateway{{URL: "http://localhost"}, {URL: "http://[::1]:1"}, {URL: "http://bank.invalid", AllowsPlainHTTP: true}} {
-		_, err := newProfile(&gateway, credentialFiles{}, 1)
+		_, err := newProfile(&gateway, credentialFiles{}, 1, http.ProxyURL(nil))
 		require.NoError(t, err)
 	}
 }
