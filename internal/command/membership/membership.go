@@ -3,6 +3,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,23 +28,13 @@ const (
 
 // AddNode registers a node and writes its config beside the cluster file. A repeat returns the same node.
 func AddNode(ctx context.Context, clusterClient *client.Client, clusterFilePath string, address client.NodeAddress) (client.ClusterNode, error) {
-	list, err := clusterClient.ListConfirmedNodes(ctx)
-	if err != nil {
-		return client.ClusterNode{}, err
-	}
 	address.URL = strings.TrimSuffix(address.URL, "/")
-	self, seeds, err := chooseIdentity(list, address)
-	if err != nil {
-		return client.ClusterNode{}, err
-	}
 	directory := filepath.Dir(clusterFilePath)
-	nodeConfig, err := provision.BuildJoiningNode(directory, self, seeds)
+	nodeConfig, err := registerNode(ctx, clusterClient, directory, address)
 	if err != nil {
 		return client.ClusterNode{}, err
 	}
-	if err := clusterClient.AddNode(ctx, self.ID.String(), address); err != nil {
-		return client.ClusterNode{}, err
-	}
+	self := nodeConfig.Cluster.Nodes[0]
 	created, err := provision.SaveJoiningNode(directory, nodeConfig)
 	executable, executableErr := os.Executable()
 	if err := errors.Join(err, executableErr); err != nil {
@@ -57,6 +48,42 @@ func AddNode(ctx context.Context, clusterClient *client.Client, clusterFilePath 
 			file.Nodes = append(file.Nodes, added)
 		}
 	})
+}
+
+// registerNode returns the config of the registered node. It chooses another ID whenever a concurrent addition has taken its own.
+func registerNode(ctx context.Context, clusterClient *client.Client, directory string, address client.NodeAddress) (*config.Node, error) {
+	var failedID group.NodeID
+	var failure error
+	for {
+		list, err := clusterClient.ListConfirmedNodes(ctx)
+		if err != nil {
+			return nil, cmp.Or(failure, err)
+		}
+		self, seeds, err := chooseIdentity(list, address)
+		if err != nil {
+			return nil, err
+		} else if self.ID == failedID {
+			return nil, failure
+		}
+		nodeConfig, err := provision.BuildJoiningNode(directory, self, seeds)
+		if err != nil {
+			return nil, err
+		}
+		if failure = clusterClient.AddNode(ctx, self.ID.String(), address); client.GetCode(failure) != client.CodeInvalidRequest {
+			return nodeConfig, failure
+		}
+		failedID = self.ID
+	}
+}
+
+// checkAddressIsFree refuses another spelling of a member's URL, unless that member is peer. The control group refuses an equal URL.
+func checkAddressIsFree(list *client.NodeList, peer config.Peer) error {
+	for _, node := range list.Nodes {
+		if node.State != client.NodeRemoved && node.ID != peer.ID.String() && node.URL != peer.URL && peer.HasSameAddress(config.Peer{URL: node.URL}) {
+			return fmt.Errorf("url %s is the address of %s, which is registered as %s", peer.URL, node.ID, node.URL)
+		}
+	}
+	return nil
 }
 
 // chooseIdentity gives address the ID that it has, or else the next one. The
@@ -85,7 +112,7 @@ func chooseIdentity(list *client.NodeList, address client.NodeAddress) (self con
 	for index := range seedCount {
 		seeds = append(seeds, candidates[index*len(candidates)/seedCount])
 	}
-	return self, seeds, nil
+	return self, seeds, checkAddressIsFree(list, self)
 }
 
 // WaitUntilEmpty returns once the named nodes have no replica and none is still
@@ -137,6 +164,11 @@ func ForgetNodes(clusterFilePath string, names []string) error {
 
 // editClusterFile keeps the file's relative paths, which client.LoadClusterFile would resolve.
 func editClusterFile(path string, edit func(*client.ClusterFile)) error {
+	lock, err := config.LockDirectoryOf(path)
+	if err != nil {
+		return fmt.Errorf("lock cluster file: %w", err)
+	}
+	defer lock.Close()
 	file := &client.ClusterFile{}
 	if err := jsonfile.Load(path, file, nil); err != nil {
 		return fmt.Errorf("update cluster file: %w", err)

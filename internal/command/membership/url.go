@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -25,7 +26,7 @@ func SetNodeURL(ctx context.Context, clusterClient *client.Client, clusterFilePa
 		return err
 	}
 	changed := config.Peer{ID: id, URL: strings.TrimSuffix(url, "/")}
-	if err := changed.ValidateURL(); err != nil {
+	if err := cmp.Or(changed.ValidateURL(), provision.CheckNodeURL(filepath.Dir(clusterFilePath), changed)); err != nil {
 		return err
 	}
 	if err := registerURL(ctx, clusterClient, changed); err != nil {
@@ -61,6 +62,9 @@ func waitUntilStopped(ctx context.Context, clusterClient *client.Client, changed
 	}
 	for {
 		list, err := clusterClient.ListConfirmedNodes(ctx)
+		if err == nil {
+			err = checkAddressIsFree(list, changed)
+		}
 		if err != nil || len(list.Nodes) == 1 || !slices.ContainsFunc(list.Nodes, isRunning) || time.Now().After(deadline) {
 			return err
 		}

@@ -20,6 +20,22 @@ type TLS struct {
 // IsEnabled reports whether the node uses TLS.
 func (t TLS) IsEnabled() bool { return t != TLS{} }
 
+// HasSameAddress reports whether the URLs of p and other spell one host and port. It resolves no name but localhost.
+func (p Peer) HasSameAddress(other Peer) bool {
+	return normalizeAddress(p.GetAddress()) == normalizeAddress(other.GetAddress())
+}
+
+func normalizeAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address) // ValidateURL reports an error.
+	host = strings.TrimSuffix(strings.ToLower(host), ".")
+	if ip, err := netip.ParseAddr(host); err == nil {
+		host = ip.Unmap().String()
+	} else if host == "localhost" {
+		host = "127.0.0.1"
+	}
+	return net.JoinHostPort(host, strings.TrimLeft(port, "0"))
+}
+
 // UsesTLS reports whether the peer's URL is an https URL.
 func (p Peer) UsesTLS() bool { return strings.HasPrefix(p.URL, "https://") }
 

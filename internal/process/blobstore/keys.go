@@ -8,9 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
-	"syscall"
 
 	"github.com/nivara-health/quorate/internal/library/config"
 )
@@ -69,7 +67,7 @@ func parseKeys(content string) ([]Key, error) {
 // AddKey makes a new random key the first of the key file at path, which it creates if necessary.
 // Concurrent calls on one machine keep every key.
 func AddKey(path string) (KeyID, error) {
-	directory, err := lockKeyDirectory(path)
+	directory, err := config.LockDirectoryOf(path)
 	if err != nil {
 		return KeyID{}, fmt.Errorf("lock key file %s: %w", path, err)
 	}
@@ -90,21 +88,4 @@ func AddKey(path string) (KeyID, error) {
 		err = os.Chmod(path, previous.Mode().Perm())
 	}
 	return newKey.GetID(), err
-}
-
-// lockKeyDirectory waits for an exclusive lock, which lasts until the result is closed.
-// It locks the directory, because the file at path may not exist and each write replaces it.
-func lockKeyDirectory(path string) (*os.File, error) {
-	target, err := config.ResolveLinkTarget(path)
-	if err != nil {
-		return nil, err
-	}
-	directory, err := os.Open(filepath.Dir(target))
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
-		return nil, errors.Join(err, directory.Close())
-	}
-	return directory, nil
 }

@@ -77,10 +77,9 @@ func Issue(directory, clusterID string, nodes []Node, validity time.Duration) er
 			return err
 		}
 	}
-	keyPath := filepath.Join(directory, AuthorityKeyFileName)
-	authority, err := tls.LoadX509KeyPair(keyPath, keyPath)
+	authority, err := loadAuthority(directory)
 	if err != nil {
-		return fmt.Errorf("load the certificate authority's key: %w", err)
+		return err
 	}
 	for _, node := range nodes {
 		template := &x509.Certificate{
@@ -103,6 +102,24 @@ func Issue(directory, clusterID string, nodes []Node, validity time.Duration) er
 		}
 	}
 	return nil
+}
+
+// CheckAuthority returns an error if directory has an authority with which Issue cannot sign.
+func CheckAuthority(directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, AuthorityFileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	_, err := loadAuthority(directory)
+	return err
+}
+
+func loadAuthority(directory string) (tls.Certificate, error) {
+	keyPath := filepath.Join(directory, AuthorityKeyFileName)
+	authority, err := tls.LoadX509KeyPair(keyPath, keyPath)
+	if err != nil {
+		return authority, fmt.Errorf("load the certificate authority's key: %w", err)
+	}
+	return authority, nil
 }
 
 // AddAuthority creates an authority that issues all later certificates. Earlier ones stay trusted.

@@ -63,6 +63,10 @@ func BuildJoiningNode(directory string, self config.Peer, seeds []config.Peer) (
 	if err := node.Validate(); err != nil {
 		return nil, fmt.Errorf("config of %s: %w", self.ID, err)
 	}
+	if _, err := os.Lstat(GetConfigPath(directory, self.ID)); err != nil && self.UsesTLS() {
+		// SaveJoiningNode issues the certificate only after the node's registration.
+		return node, certificate.CheckAuthority(filepath.Join(directory, CertificateDirectoryName))
+	}
 	return node, nil
 }
 
@@ -114,6 +118,17 @@ func SaveNodeURL(directory string, changed config.Peer) error {
 		}
 	}
 	return nil
+}
+
+// CheckNodeURL returns an error if SaveNodeURL could not issue the certificate of changed.
+func CheckNodeURL(directory string, changed config.Peer) error {
+	defaults := &config.Node{}
+	ConfigureTLS(defaults, changed)
+	// SaveNodeURL reports an invalid config, and issues nothing without one.
+	if node, _ := config.ReadNode(GetConfigPath(directory, changed.ID)); node == nil || !changed.UsesTLS() || node.TLS != defaults.TLS {
+		return nil
+	}
+	return certificate.CheckAuthority(filepath.Join(directory, CertificateDirectoryName))
 }
 
 // editNodeURL keeps the config's relative paths, which config.LoadNode would resolve.
