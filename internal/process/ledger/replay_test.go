@@ -74,7 +74,7 @@ func TestCandidateReportsOnlyChangedOutcomesAndChangesNoState(t *testing.T) {
 // takeBackup returns the partition's present state.
 func (p *testPartition) takeBackup(name string) replay.Backup {
 	rows, logIndex := p.store.(*kvtest.Store).Clone(), p.index
-	return replay.Backup{Name: name, LoadPartition: func(_ context.Context, _ group.ID, state *storage.State) (uint64, error) {
+	return replay.Backup{Name: name, PartitionCount: 1, LoadPartition: func(_ context.Context, _ group.ID, state *storage.State) (uint64, error) {
 		state.Wipe(nil)
 		rows.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
 			state.Set(key, value)
