@@ -24,9 +24,9 @@ import (
 // LostDecision is an operator's request, a handler's cancellation of a job or an escalated event in an archived entry that a restore or a cold start has discarded.
 // The entry may have refused it.
 type LostDecision struct {
-	// Action is a wire.EffectAction in lower case, "deploy", "change_settings", or "unreadable" for entries that are damaged.
+	// Action is a wire.EffectAction in lower case, "deploy", "change_settings", or "unreadable" for entries that are damaged or missing.
 	Action string `json:"action"`
-	// Target is an idempotency key, a target of sends, the key of a job, a code hash, a gateway, or the prefix of the damaged objects.
+	// Target is an idempotency key, a target of sends, the key of a job, a code hash, a gateway, or the prefix of the unreadable objects.
 	Target  string    `json:"target"`
 	Gateway string    `json:"gateway,omitempty"`
 	Note    string    `json:"note,omitempty"`
@@ -61,23 +61,11 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 	kept := &keptHistory{archive: a, partition: partition, epochs: lineages[keptIndex].Epochs}
 	for _, lineage := range lineages {
 		fork := findFork(kept.epochs, lineage.Epochs)
-		if fork == nil {
+		if fork == nil || a.hasEpochEndedBefore(ctx, getEpochPrefix(partition, lineage.GetEpochID()), fork, sinceUnixNanos) {
 			continue
 		}
-		prefix := getEpochPrefix(partition, lineage.GetEpochID())
-		if a.hasEpochEndedBefore(ctx, prefix, fork, sinceUnixNanos) {
-			continue
-		}
-		for extent, err := range a.scanSegmentsAfter(ctx, prefix, Position{fork.ArchivedIndex, fork.ArchivedTreeSize}, math.MaxUint64) {
-			if err == nil {
-				decisions, err = kept.appendLostDecisions(ctx, decisions, extent, fork)
-			}
-			// Damage is a reason to restore to an earlier cut, so it must not prevent that restore's release.
-			if blobstore.IsUndecryptable(err) {
-				decisions = append(decisions, LostDecision{Action: "unreadable", Target: prefix, Time: time.Unix(0, fork.UnixNanos).UTC()})
-			} else if err != nil {
-				return nil, err
-			}
+		if decisions, err = kept.appendEpochDecisions(ctx, decisions, lineage, fork); err != nil {
+			return nil, err
 		}
 	}
 	// A sole endpoint can change between two requests, and its empty listing is no error.
@@ -138,6 +126,27 @@ func findFork(kept, other []*corepb.Epoch) *corepb.Epoch {
 		}
 	}
 	return nil
+}
+
+// appendEpochDecisions appends those of the last epoch of lineage, and one "unreadable" if a segment after fork is damaged or missing.
+// Either is a reason to restore to an earlier cut, so it must not prevent that restore's release.
+func (h *keptHistory) appendEpochDecisions(ctx context.Context, decisions []LostDecision, lineage *Lineage, fork *corepb.Epoch) ([]LostDecision, error) {
+	prefix := getEpochPrefix(h.partition, lineage.GetEpochID())
+	reachedIndex, isIncomplete := max(fork.ArchivedIndex, lineage.Epochs[len(lineage.Epochs)-1].ArchivedIndex), false
+	for extent, err := range h.archive.scanSegmentsAfter(ctx, prefix, Position{fork.ArchivedIndex, fork.ArchivedTreeSize}, math.MaxUint64) {
+		if err == nil {
+			isIncomplete, reachedIndex = isIncomplete || extent.afterIndex > reachedIndex, max(reachedIndex, extent.lastIndex)
+			decisions, err = h.appendLostDecisions(ctx, decisions, extent, fork)
+		}
+		if err != nil && !blobstore.IsUndecryptable(err) {
+			return nil, err
+		}
+		isIncomplete = isIncomplete || err != nil
+	}
+	if isIncomplete || reachedIndex < lineage.LastIndex {
+		decisions = append(decisions, LostDecision{Action: "unreadable", Target: prefix, Time: time.Unix(0, fork.UnixNanos).UTC()})
+	}
+	return decisions, nil
 }
 
 func (h *keptHistory) appendLostDecisions(
