@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/contract/loop"
+	"github.com/nivara-health/quorate/internal/library/config"
 )
 
 const (
@@ -132,7 +133,7 @@ func (e *Executor) getWindow(gateway string) *window {
 	if target := e.dispatcher.getLimiter(gateway); target != nil {
 		w = newWindow(e, target)
 		e.orderedWindows = append(e.orderedWindows, w)
-	} else {
+	} else if gateway != config.PlaceholderGateway { // That outbox has only a hold.
 		e.dispatcher.config.Logger.Error("intents stay pending because their gateway is not configured", "gateway", gateway)
 	}
 	e.windows[gateway] = w
