@@ -369,6 +369,32 @@ func TestPruneAfterAnAcceptedLossKeepsARestorableBackup(t *testing.T) {
 	l.runRestore(0, directory, "--dry-run")
 }
 
+func TestBackupOfAnEpochThatHasArchivedNothingReplacesNoOther(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.registerAndArchive(l.old.Client, 0)
+	earlierName := l.createBackup(l.old.GetClusterFilePath())
+	node := l.old.Nodes[0]
+	node.Kill()
+	require.NoError(t, errors.Join(node.Start(), l.old.WaitUntilServing(t.Context())))
+	l.registerProvider(l.old.Client, 0)
+	name := l.createBackup(l.old.GetClusterFilePath())
+	epochName := fmt.Sprintf("%016x", l.registerAndArchive(l.old.Client, 0).Epoch)
+	node.Kill()
+
+	// Without the epoch's objects, the archive is one that has taken no write since the cold start.
+	ledgerPath, hiddenPath := l.location.URL+"/ledger/00000", filepath.Join(t.TempDir(), "hidden")
+	require.NoError(t, os.CopyFS(hiddenPath, os.DirFS(ledgerPath)))
+	for _, directory := range []string{"", "epochs", "markers"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(ledgerPath, directory, epochName)))
+	}
+	pruned := l.runBackupCommand(0, "prune", "--keep", "1ns")
+	require.Empty(t, pruned.stdout)
+	require.Contains(t, pruned.stderr, backup.ErrNotArchived.Error())
+	require.Regexp(t, name+` .* unchecked\n`, l.runBackupCommand(0, "list").stdout)
+	require.NoError(t, errors.Join(os.RemoveAll(ledgerPath), os.Rename(hiddenPath, ledgerPath)))
+	require.Equal(t, []string{earlierName}, strings.Fields(l.runBackupCommand(0, "prune", "--keep", "1ns").stdout))
+}
+
 func TestNodesWriteABackupRightAfterAnAcceptedLoss(t *testing.T) {
 	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1, ConfigureNode: func(node *config.Node) {
 		node.Backup = config.Backup{BlobStore: config.BlobStore{URL: node.Archive.URL, KeyFile: node.Archive.KeyFile}, Interval: config.Duration(2 * time.Hour)}

@@ -1298,3 +1298,20 @@ A model that wrote none of these changes read them.
 | The seeds with spares have no uneven rollback | Narrower. It hides no broken promise, since a group without any disk needs a restore. But spares never meet an uneven rollback that leaves them a replica. | None; the gap remains |
 | `requireSameEpochs`, and the wait for a rebooted machine, omit a spare without a first epoch | As strict for every group that had one. `verifySpares` still requires that each spare serves in the end. | None |
 | The simulated processors charge an idle spare nothing | Right, as the model charged by role and not by work. No limit or assertion changed. | None |
+
+## The command gate, deletion of backups, and the end of serving old protocols
+
+A model that wrote none of these changes has read their diffs. Of the unit tests that were deleted with protocols 1 to 4, it has read only the names, and of the simulator's changes about half.
+
+| Change | Verdict |
+|---|---|
+| The tests of bars became `command_gate_test.go` | The mechanism is gone, but one case had no successor: a deployment whose segments are missing. [That was a bug](bugs/missing_segment_hides_lost_decisions.md), and has a test again. |
+| The search left `TestChangeOfEndpointHidesNoLossFromAColdStart` | Weaker, since the gate's listing has taken over that duty. `TestChangeOfEndpointHidesNoLostDeployment` restores it, and fails without the listing's checks. |
+| Tests commit the admitting step before a command, or wait longer for it; `TestRestoreCountsExactlyIfItHasServed` waits for a status | As strict. The final assertions are the same, and `requireServiceAfterLoss` also requires the refusal. |
+| A release during an open deployment is refused earlier; a replica with a segment may lead | As strict. Both assert the new answer exactly. |
+| The tests of `backup delete` were deleted | Two were the only tests of rules that `prune` still has: it keeps the backup that the nodes continue, and a backup whose epoch has archived nothing replaces no other. `TestPruneKeepsTheBackupThatTheNodesContinue` and `TestBackupOfAnEpochThatHasArchivedNothingReplacesNoOther` restore them. |
+| The tests of the undo, of a full location and of a rekey | The mechanisms are gone. The replacements interleave at every request of a prune, which is stricter. |
+| The rolling upgrades from protocols 1 to 4 became stopped ones | The mechanism is gone, and the payment counts are the same. The tests under load drain the outbox first, so only the fixtures have payments in flight. Runs on real processes with such payments paid each once, for all four releases. |
+| The simulator runs no faults below protocol 5, and its operator reads all holds in each round | No leader of those protocols remains. The exemptions went with them, and one timeout for all partitions is stricter. |
+| `TestOnlyConfirmedLeadersShowThatNothingIsArchived`, and the fourth release in `TestRestoreRefusesABackupOfDisksOlderThanTheArchive` | As strict. The first now also fails if a deposed leader may answer. |
+| `stopped_speculation_does_not_replay` moved to the case with another fuel debt | The earlier case now must pass, so that is stricter. |

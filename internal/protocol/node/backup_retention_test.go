@@ -97,6 +97,20 @@ func TestPruneKeepsARestoredBackupUntilALaterOneReplacesIt(t *testing.T) {
 	require.Empty(t, records)
 }
 
+func TestPruneKeepsTheBackupThatTheNodesContinue(t *testing.T) {
+	c := startChainTest(t)
+	c.isWriteOnly = true
+	first, direct := c.requireBackup(backup.CreateOptions{}), c.requireBackup(backup.CreateOptions{Store: c.store})
+	deletedNames, err := c.pruneLater(c.store, 2*time.Hour)
+	require.NoError(t, err)
+	require.Empty(t, deletedNames)
+
+	c.requireBackup(backup.CreateOptions{IsFull: true})
+	deletedNames, err = c.pruneLater(c.store, 2*time.Hour)
+	require.NoError(t, err)
+	require.Equal(t, []string{direct.Name, first.Name}, deletedNames)
+}
+
 func TestPruneKeepsABackupThatStillRuns(t *testing.T) {
 	c := startChainTest(t)
 	c.isWriteOnly = true
