@@ -44,6 +44,8 @@ type Node struct {
 	ListenAddress string `json:"listen_address,omitempty"`
 	// DialAddresses overrides the host:port that this node dials for a peer.
 	DialAddresses map[group.NodeID]string `json:"dial_addresses,omitempty"`
+	// StateDirectory holds the files that must outlive DataDirectory. Empty selects the config's directory.
+	StateDirectory string `json:"state_directory,omitempty"`
 	// CacheDirectory holds compiled modules. Nodes may share it. Empty selects a subdirectory of DataDirectory.
 	CacheDirectory string `json:"cache_directory,omitempty"`
 	// UseHugePages saves about a tenth of a busy node's CPU, and occupies 384 MiB from the start. It is off
@@ -94,7 +96,7 @@ func LoadNode(path string) (*Node, error) {
 	}
 	node.Cluster.attachLostScopes()
 	pathFields := node.Cluster.listGatewayPaths()
-	pathFields = append(pathFields, &node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.DiskFaultFile,
+	pathFields = append(pathFields, &node.DataDirectory, &node.StateDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.DiskFaultFile,
 		&node.RowFaultDirectory, &node.TLS.CertificateFile, &node.TLS.AuthorityFile)
 	directory := filepath.Dir(path)
 	if err := errors.Join(resolvePathFields(directory, pathFields...), node.Archive.ResolvePaths(directory)); err != nil {
@@ -102,6 +104,9 @@ func LoadNode(path string) (*Node, error) {
 	}
 	if relativePath, err := filepath.Rel(node.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
 		return nil, fmt.Errorf("node config %s is inside its data_directory %s, expected it outside", path, node.DataDirectory)
+	}
+	if relativePath, err := filepath.Rel(node.DataDirectory, node.GetStatePath(path)); err == nil && filepath.IsLocal(relativePath) {
+		return nil, fmt.Errorf("node config %s: state_directory %s is inside data_directory, expected it outside", path, node.StateDirectory)
 	}
 	if node.Backup.IsEnabled() {
 		if err := node.Backup.ResolvePaths(directory); err != nil {
@@ -112,6 +117,14 @@ func LoadNode(path string) (*Node, error) {
 		return nil, fmt.Errorf("node config %s: %w", path, err)
 	}
 	return node, nil
+}
+
+// GetStatePath returns the path to which the node of configPath appends a suffix for each file that it writes outside DataDirectory.
+func (n *Node) GetStatePath(configPath string) string {
+	if n.StateDirectory == "" {
+		return configPath
+	}
+	return filepath.Join(n.StateDirectory, filepath.Base(configPath))
 }
 
 // ListFaultInjectors returns the names of the fields for fault tests that are set.

@@ -47,7 +47,7 @@ type actionSpool struct {
 }
 
 func (i *instance) newActionSpool() *actionSpool {
-	return &actionSpool{directory: i.configPath + ".actions", logger: i.logger}
+	return &actionSpool{directory: i.getStatePath() + ".actions", logger: i.logger}
 }
 
 func (s *actionSpool) getPath(action *wire.OperatorAction) string {

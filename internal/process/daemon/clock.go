@@ -32,7 +32,7 @@ func (i *instance) configureClock(nodeConfig *node.Config) {
 	if bootID == "" {
 		return
 	}
-	path := i.configPath + ".clock"
+	path := i.getStatePath() + ".clock"
 	nodeConfig.SavedClockBaseline = readBaseline(path, bootID)
 	nodeConfig.SaveClockBaseline = func(baseline int64) {
 		fileLoop.Post(func() {

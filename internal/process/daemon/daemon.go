@@ -59,6 +59,9 @@ func Run(ctx context.Context, options Options) error {
 			"or pass --allow-fault-injection on a test cluster", options.ConfigPath, strings.Join(fieldNames, " and "))
 	}
 	logger := cmp.Or(options.Logger, slog.Default()).With("node", nodeConfig.ID.String())
+	if err := checkStateDirectory(nodeConfig, options.ConfigPath, logger); err != nil {
+		return err
+	}
 	nodeConfig.CacheScale = memorybudget.SelectCacheScale(nodeConfig, logger)
 	heapContext, stopHeapTuning := context.WithCancel(ctx)
 	defer stopHeapTuning()
@@ -100,13 +103,13 @@ func Run(ctx context.Context, options Options) error {
 			config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates, writeHandlerLog: options.WriteHandlerLog,
 		}
 		next.firstStart = &bootstrap.FirstStart{
-			Node: nodeConfig, ConfigPath: options.ConfigPath, Logger: logger, Certificates: certificates, GetUptime: systemUptime.getUptime,
+			Node: nodeConfig, ConfigPath: next.getStatePath(), Logger: logger, Certificates: certificates, GetUptime: systemUptime.getUptime,
 			PeerAddresses: next.listAddresses(nodeConfig.Cluster.Nodes), ServeWhileWaiting: next.serveWhileWaiting,
 		}
 		err := provision.CheckIdentity(nodeConfig, disk)
 		if err == nil {
 			err = next.runSlowStep(archiveReason, func() error {
-				return bootstrap.RemoveRestoredMarker(ctx, options.ConfigPath, nodeConfig, logger)
+				return bootstrap.RemoveRestoredMarker(ctx, next.getStatePath(), nodeConfig, logger)
 			})
 		}
 		if err == nil {

@@ -55,7 +55,7 @@ func (i *instance) getFileOwner() string {
 
 func (i *instance) openCredentials() (*credentialFile, error) {
 	initialTokenHash, _ := hex.DecodeString(i.config.TokenHash) // LoadNode has validated it.
-	return openCredentialFile(i.configPath+".tokens", i.getFileOwner(), access.NewRegistry(initialTokenHash))
+	return openCredentialFile(i.getStatePath()+".tokens", i.getFileOwner(), access.NewRegistry(initialTokenHash))
 }
 
 func (i *instance) openHost() (*host, error) {

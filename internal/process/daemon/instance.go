@@ -127,7 +127,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 	var stopWatching func()
 	err = i.runSlowStep(successorReason, func() (err error) {
 		i.successors, stopWatching, err = successor.StartWatch(ctx, successor.WatchConfig{
-			Archive: i.ledgerArchive, Node: i.config, ConfigPath: i.configPath, Logger: i.logger, GetUptime: systemUptime.getUptime, OnFault: i.reportFault,
+			Archive: i.ledgerArchive, Node: i.config, ConfigPath: i.getStatePath(), Logger: i.logger, GetUptime: systemUptime.getUptime, OnFault: i.reportFault,
 		})
 		return err
 	})
@@ -208,7 +208,7 @@ func (i *instance) listAddresses(peers []config.Peer) map[group.NodeID]string {
 
 // startNode returns once the node may receive messages.
 func (i *instance) startNode() error {
-	isFirstStart, err := provision.HasBootstrapMarker(i.configPath, i.config)
+	isFirstStart, err := provision.HasBootstrapMarker(i.getStatePath(), i.config)
 	if err != nil {
 		return err
 	}
@@ -252,7 +252,7 @@ func (i *instance) startNode() error {
 	}
 	select {
 	case <-created:
-		if err := provision.RemoveBootstrapMarker(i.configPath); err != nil {
+		if err := provision.RemoveBootstrapMarker(i.getStatePath()); err != nil {
 			return err
 		}
 		go i.recordFounded()

@@ -14,7 +14,7 @@ func (i *instance) startIssuerVerifier(ctx context.Context) *issuer.Verifier {
 		return nil
 	}
 	verifier := issuer.NewVerifier(issuer.Options{
-		OIDC: i.config.Cluster.OIDC, GetTime: time.Now, Logger: i.logger, KeyFile: i.configPath + ".oidc-keys",
+		OIDC: i.config.Cluster.OIDC, GetTime: time.Now, Logger: i.logger, KeyFile: i.getStatePath() + ".oidc-keys",
 	})
 	go verifier.MaintainKeys(ctx)
 	return verifier

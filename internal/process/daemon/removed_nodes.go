@@ -61,7 +61,7 @@ func (i *instance) listArchivedRemovals() []group.NodeID {
 
 func (i *instance) loadRemovedIDs() error {
 	var removed removedNodes
-	if err := jsonfile.Load(i.configPath+removedNodesSuffix, &removed, nil); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.Load(i.getStatePath()+removedNodesSuffix, &removed, nil); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if removed.Owner == i.getFileOwner() {
@@ -78,7 +78,7 @@ func (i *instance) newRemovalRecorder(getTopology func() *wire.Topology) func(co
 		if slices.Equal(removed.IDs, savedIDs) {
 			return nil
 		}
-		err := config.WriteJSONFile(i.configPath+removedNodesSuffix, removed)
+		err := config.WriteJSONFile(i.getStatePath()+removedNodesSuffix, removed)
 		if err == nil {
 			savedIDs = removed.IDs
 		}

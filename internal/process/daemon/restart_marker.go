@@ -16,7 +16,7 @@ func GetRestartMarkerPath(node *config.Node) string {
 func (i *instance) openRestartMarker() (closeMarker func()) {
 	var file *markerfile.File
 	path := GetRestartMarkerPath(i.config)
-	if err := markerfile.RecordPath(i.configPath+".marker-path", path); err != nil {
+	if err := markerfile.RecordPath(i.getStatePath()+".marker-path", path); err != nil {
 		i.logger.Warn("cannot record the restart marker's path; keep its directory unchanged", "error", err)
 	}
 	err := errors.New("the boot has no ID")
