@@ -42,6 +42,7 @@ the [manual](../README.md#documentation) describes the present. "Reverted" marks
 ## Transactions and reads
 
 - [placement-unit](placement-unit.md): The set of entities that no split separates, and the IDs of stripes
+- [stripes](stripes.md): The design of striped entities, with its prototype and build order
 - [spare-partitions](spare-partitions.md): Founding a group once in a running cluster
 - [split-prerequisites](split-prerequisites.md): What a split still needs
 - [channel-positions](channel-positions.md): Logging only the positions that a batch advances

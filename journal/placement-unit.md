@@ -74,4 +74,4 @@ With sequential IDs, each unit is within 15% of an even share of 1,000 (`TestUni
 - **Effect keys** must hash the owner's name, which `ParseStripe` returns, and never the stripe's. A claim that a restore has lost and that is resubmitted after striping then keeps its key.
   The row that refuses a second emission is on the emitting entity, so it does not see a key that the owner emitted before the striping. The claim's own row must refuse that duplicate.
 - A stripe's ID can exceed `MaxEntityIDBytes` by its prefix, and fails `ValidateEntityID`. Only the runtime may build one.
-- A total must not visit every unit: there are 1,536 with 8 partitions, and most are empty in any one cluster.
+- There are 1,536 units with 8 partitions, and most are empty in any one cluster. [The design of stripes](stripes.md) still visits each for a total, since an index costs more.
