@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/provision"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 func TestNodeWithAStateDirectoryWritesNothingBesideItsConfig(t *testing.T) {
@@ -48,4 +50,17 @@ func TestNodeWithAStateDirectoryWritesNothingBesideItsConfig(t *testing.T) {
 	nodeConfig.StateDirectory = nodeConfig.DataDirectory
 	require.NoError(t, nodeConfig.Save(node.ConfigPath))
 	require.ErrorContains(t, node.run(t.Context()), "is inside data_directory")
+}
+
+func TestNodeThatCannotStoreItsStateFilesSelectsADirectoryOrFails(t *testing.T) {
+	// Permissions do not bind root, but nobody can write below a regular file.
+	unwritable := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(unwritable, nil, 0o600))
+	node, configPath := &config.Node{DataDirectory: t.TempDir()}, filepath.Join(unwritable, "secret", "n1.json")
+	knownbug.ExpectFailure(t, "read_only_config_stores_no_state", func() error {
+		if checkStateDirectory(node, configPath, slog.New(slog.DiscardHandler)) == nil {
+			return os.WriteFile(node.GetStatePath(configPath)+".superseded", nil, 0o600)
+		}
+		return nil
+	})
 }
