@@ -45,6 +45,16 @@ done; wait
 **About half of the rise is gone.** A claim costs 0.93 of the fifth release's time, and still 1.08 of the fourth's. The marks of cache lines are 2% of that. Features since then add about 1%, such as the count of
 each partition's busiest entities. The rest is spread over larger rows, the caller's host call and a longer reset, and no function has 1%.
 
+A later series compared `0ce8378c` with `d375cc65`, which also has the log of reads, the load meter and the new point reads. It ran in turn on an idle machine, in trials of 20 s, and all checks passed.
+
+| Five nodes on ten cores | `0ce8378c` | `d375cc65` |
+|---|---|---|
+| 30,000/s: µs a claim | 285; 298; 296 | 261; 285; 266 |
+| Its p99, ms | 46; 62; 76 | 33; 49; 35 |
+| 20,000/s: µs a claim | 355; 334; 334 | 328; 314; 332 |
+| Its p99, ms | 29; 26; 29 | 25; 23; 31 |
+| The longest gap of three killed leaders, on 24 cores, ms | 76; 80; 66 | 67; 76; 104 |
+
 ## Where the time goes
 
 One profile of all five nodes at 30,000/s on ten cores, for 20 s, of the last column's build. The kernel counted 242 µs a claim, which is 7 of the 10 cores. The median command took 14 ms, and the p99 was 30.
