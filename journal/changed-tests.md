@@ -1315,3 +1315,15 @@ A model that wrote none of these changes has read their diffs. Of the unit tests
 | The simulator runs no faults below protocol 5, and its operator reads all holds in each round | No leader of those protocols remains. The exemptions went with them, and one timeout for all partitions is stricter. |
 | `TestOnlyConfirmedLeadersShowThatNothingIsArchived`, and the fourth release in `TestRestoreRefusesABackupOfDisksOlderThanTheArchive` | As strict. The first now also fails if a deposed leader may answer. |
 | `stopped_speculation_does_not_replay` moved to the case with another fuel debt | The earlier case now must pass, so that is stricter. |
+
+## Point reads beside writes, and folded filters
+
+A model that wrote none of these has read their diffs. None is weaker.
+
+| Change | Verdict |
+|---|---|
+| `TestNoViewIsBuiltDuringWrite` and `TestTablesListedBeforeWriteAreIgnored` are replaced | Their mechanism is gone: the view stays during a write, and tables are listed under the mutex. The replacements cover a write that overlaps a flush. |
+| `TestMergedRangesContainEveryUnflushedKey` is replaced | Keys are no longer merged into ranges. The model test still requires that no unflushed key gets an old value, and twice as many decided reads. |
+| The tests of paged filters and of the limit of tables became `residency_test.go` and two tests of limits | As strict. A zeroed filter must leave every stored key readable, with an exact count of reads. No test changed the residency during reads; `TestConcurrentReadsFindEveryKeyWhileTheResidencyChanges` now does. |
+| `TestCheckpointKeepsItsUndoHistoryOutOfMemory` samples in `FinishRead` | As strict: the limit and the least number of reads are the same. |
+| The refused `cache_scale` is 257 | It follows the new maximum. |
