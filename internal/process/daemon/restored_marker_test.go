@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/contract/wire/protocol"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/blobstore/blobtest"
@@ -262,6 +263,17 @@ func TestStartThatCannotReadTheArchiveIsLiveAndNamesTheCause(t *testing.T) {
 	node.requireStatus(http.StatusServiceUnavailable, http.MethodPost, "/v1/bootstrap", node.token)
 	_, body := node.sendRequest(http.MethodGet, "/readyz", "")
 	require.Contains(t, body, archiveReason)
+	// Without HeaderDirect, a client may not renew the refused ID, which a cold start then makes too_old.
+	for dialedURL, expected := range map[string]string{node.URL: "true", "https://balancer.invalid": ""} {
+		request, err := http.NewRequest(http.MethodPost, node.URL+"/v1/commands/claims/submit_claim", nil)
+		require.NoError(t, err)
+		request.Header.Set(protocol.HeaderNodeURL, dialedURL)
+		response, err := node.newHTTPClient().Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+		require.Equal(t, expected, response.Header.Get(protocol.HeaderDirect), dialedURL)
+	}
 	require.NoError(t, os.Remove(path))
 	node.waitForMetric("quorate_ready 1")
 }

@@ -65,7 +65,8 @@ func (i *instance) serveWhileWaiting(reason string, onRequest func()) (closePort
 	}
 	httpServer := &http.Server{
 		Handler: server.NewWaitingHandler(server.WaitingConfig{
-			NodeID: i.config.ID, Reason: reason, Credentials: credentials.registry, Metrics: newWaitingMetricsHandler(), Bootstrap: bootstrap,
+			NodeID: i.config.ID, NodeURL: self.URL, Reason: reason, Credentials: credentials.registry,
+			Metrics: newWaitingMetricsHandler(), Bootstrap: bootstrap,
 		}),
 		ErrorLog: newHTTPErrorLog(i.logger),
 	}

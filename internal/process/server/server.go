@@ -170,10 +170,15 @@ func ConfigureHTTPServer(httpServer *http.Server) {
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if dialed := r.Header.Get(protocol.HeaderNodeURL); dialed != "" && strings.TrimSuffix(dialed, "/") == s.nodeURL {
+	markDirectResponse(w, r, s.nodeURL)
+	s.router.ServeHTTP(w, r)
+}
+
+// markDirectResponse sets protocol.HeaderDirect if the client has dialed nodeURL. Only then is a refusal definite.
+func markDirectResponse(w http.ResponseWriter, r *http.Request, nodeURL string) {
+	if dialed := r.Header.Get(protocol.HeaderNodeURL); dialed != "" && strings.TrimSuffix(dialed, "/") == strings.TrimSuffix(nodeURL, "/") {
 		w.Header().Set(protocol.HeaderDirect, "true")
 	}
-	s.router.ServeHTTP(w, r)
 }
 
 // Close makes each stream refuse new requests, and end once it has answered the

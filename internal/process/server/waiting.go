@@ -13,6 +13,7 @@ import (
 // WaitingConfig describes a node that has not started its replicas.
 type WaitingConfig struct {
 	NodeID      group.NodeID
+	NodeURL     string
 	Reason      string
 	Credentials *access.Registry
 	Metrics     http.Handler
@@ -51,7 +52,10 @@ func NewWaitingHandler(config WaitingConfig) http.Handler {
 		}
 		writeResponse(w, http.StatusOK, "application/json", encodeJSON(struct{}{}))
 	})
-	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { refusal.write(w) })
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		markDirectResponse(w, r, config.NodeURL)
+		refusal.write(w)
+	})
 	return mux
 }
 
