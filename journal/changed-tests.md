@@ -1327,3 +1327,17 @@ A model that wrote none of these has read their diffs. None is weaker.
 | The tests of paged filters and of the limit of tables became `residency_test.go` and two tests of limits | As strict. A zeroed filter must leave every stored key readable, with an exact count of reads. No test changed the residency during reads; `TestConcurrentReadsFindEveryKeyWhileTheResidencyChanges` now does. |
 | `TestCheckpointKeepsItsUndoHistoryOutOfMemory` samples in `FinishRead` | As strict: the limit and the least number of reads are the same. |
 | The refused `cache_scale` is 257 | It follows the new maximum. |
+
+## Leaders by work, declared updates, and the end of delegation
+
+A model that wrote none of these has read their diffs.
+
+| Change | Verdict |
+|---|---|
+| The simulator's weak machine recovers after 45 s, since seeds 7000001, 7000002 and 17000008 did not heal | The test was wrong. That machine was new, and its node used about all that its host left it, so a replica must wait. `TestLostZoneHealsOnlyWhereThereIsRoom` now requires that wait. But the new room check also [waited in two cases where it should not](bugs/healing_waits_on_a_node_with_room.md), which is fixed. |
+| `TestOverloadMovesLeadersToTheNextZoneUntilItEnds` has a new load, and `TestLeaderWaitsForTheLoadOfANearerZoneBeforeItMovesFarther` is deleted | Weaker: nothing required that the best zone keeps the most leaders, or that the third gets none while the second has room. The first test now requires both, at a lower load. |
+| `load_test.go` and `load_latency_test.go` became `leader_order_test.go` | Cooldowns, marks and the threshold of delay are gone. Idle clusters, brief stalls, weak nodes, hot leaders and lost regions have successors. |
+| The room test lets the control group move; a mass outage may move leaders; a lagging zone's test counts targets | As strict. No node reports work for the control group, and moving leaders in an outage is the new design. |
+| The status of committed state omits `load` from its comparison | As strict. That field holds rates, and no state. |
+| The tests of delegated sends and segments are deleted | The mechanisms are gone. The trace test now counts its calls exactly, and `TestIntentWaitsUntilTheArchiveHasItsCauses` keeps the rule about an unwritten segment. |
+| The comparisons of a callback with its update are deleted, and the core's tests of updates run at protocol 6 | One definition remains. The table keeps its six cases of protocol 4, and a module of an earlier SDK has a test of its own. |

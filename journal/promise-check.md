@@ -701,3 +701,29 @@ Of the testers' 14 scripts for slow regions, catching up and overload, 13 passed
 A copy that waits until the replica is current passed after 19 s.
 
 **Not checked.** Separate machines, 64 partitions, the faults `region` and `region-link`, mixed builds, `max_concurrency`, and the clients' limit of 1 s on a wait for capacity.
+
+## Independent check of protocol 6
+
+A model that wrote none of the product ran a separate recorder with 34 checks, on four cores of a machine with a load average of 24 to 143. The fifth release built two of the five module versions that the runs deployed in turn.
+No run lost an acknowledged command, ran one twice, paid twice or gave a wrong read. Three of the 16 failed a check of time. The checker detected each of 42 edits of one record.
+
+| Commit | Scenario | Faults | Acknowledged commands | Result |
+|---|---|---|---|---|
+| `d1862b5f`; `2562ec49` | Upgrade from `0ce8378c`, with a random build at each restart, finalized during faults | 8; 8 | 31,910; 17,607 | Passed |
+| `d1862b5f` | The same with a small log and larger rows; in three zones | 6; 9 | 14,027; 9,175 | Passed |
+| `d1862b5f`; `8f9feefe` | A backup by the fifth release, restored through that upgrade | 11; 10 | 22,872; 20,630 | Passed |
+| `d1862b5f` | A restore through a cold start and deployments | 11 | 17,389 | Passed |
+| `d1862b5f`; `8f9feefe` | Cold starts under overload | 6; 5 | 15,902; 14,656 | Passed |
+| `d1862b5f`; `8f9feefe` | Lost zones with `zone_order`, beside `partition list` | 6; 6 | 5,252; 5,724 | Passed |
+| `d1862b5f`; `8f9feefe` | 40 sessions across 16 partitions, with delayed followers | 7; 7 | 4,524; 5,889 | **`latency` failed 20 times**; passed |
+| `2562ec49` | IDs at the end of the retention | 7 | 20,643 | Passed |
+| `2562ec49` | One serial node beside two with workers, in an overload | 3 | 40,639 | **`recovery` failed** |
+| `2562ec49` | Moves of replicas, in an overload | 3 | 8,997 | **`latency` failed 7 times** |
+
+- **The late answers** took 3 to 4 s. In the first run three other clusters and a simulation shared the cores, and the nodes logged stalls; the same seed passed alone. The second ran at a load average above 100, and was not repeated.
+- **The serial node** was not ready within 90 s of a restart, and caught up after the load. That is the open [`slower_follower_stays_behind`](bugs/slow_follower_never_catches_up.md).
+- **The restores** voided 125 to 504 answers each. None of those commands was kept or paid, and none was acknowledged before `lost_after`.
+- **Declared updates** stored equal rows on the fifth release, and with this build under protocols 5 and 6, in 23 cases: overflows, fields of a later version, an index on updated fields, and sizes around 16 KiB.
+- **Reading the code** found two faults of placement: [healing that waited](bugs/healing_waits_on_a_node_with_room.md), and [a leadership that kept moving after a rollback](bugs/stale_acting_leader_after_rollback.md).
+
+**Not checked.** The log of reads, the command gate, spares, jobs, expiry, tenants, the clients, and the feed across a restore. Each run had only 40 to 70 s of random faults.
