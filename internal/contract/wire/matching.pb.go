@@ -696,10 +696,8 @@ type PaymentHold struct {
 	CanSaveListing bool `protobuf:"varint,44,opt,name=can_save_listing,json=canSaveListing,proto3" json:"can_save_listing,omitempty"`
 	// The partition takes no new command until the lost decisions are listed, and no lost deployment is open.
 	RefusesCommands bool `protobuf:"varint,60,opt,name=refuses_commands,json=refusesCommands,proto3" json:"refuses_commands,omitempty"`
-	// The partition accepts MatchingStep.admit_commands.
-	CanAdmitCommands bool `protobuf:"varint,61,opt,name=can_admit_commands,json=canAdmitCommands,proto3" json:"can_admit_commands,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PaymentHold) Reset() {
@@ -833,13 +831,6 @@ func (x *PaymentHold) GetCanSaveListing() bool {
 func (x *PaymentHold) GetRefusesCommands() bool {
 	if x != nil {
 		return x.RefusesCommands
-	}
-	return false
-}
-
-func (x *PaymentHold) GetCanAdmitCommands() bool {
-	if x != nil {
-		return x.CanAdmitCommands
 	}
 	return false
 }
@@ -1582,7 +1573,7 @@ type MatchingStep_SaveListing struct {
 }
 
 type MatchingStep_AdmitCommands struct {
-	// The epoch in which commands may run again, since no lost deployment is open. From protocol 6.
+	// The epoch in which commands may run again, since no lost deployment is open. It is logged from protocol 6.
 	AdmitCommands uint64 `protobuf:"varint,60,opt,name=admit_commands,json=admitCommands,proto3,oneof"`
 }
 
@@ -2671,7 +2662,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x10ManualHoldChange\x12*\n" +
 	"\x04hold\x18\x01 \x01(\v2\x16.quorate.v1.ManualHoldR\x04hold\x12)\n" +
 	"\x10statement_digest\x18\x02 \x01(\fR\x0fstatementDigest\x12/\n" +
-	"\x14has_new_lost_payment\x18\x03 \x01(\bR\x11hasNewLostPayment\"\xcb\x05\n" +
+	"\x14has_new_lost_payment\x18\x03 \x01(\bR\x11hasNewLostPayment\"\xa3\x05\n" +
 	"\vPaymentHold\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12;\n" +
@@ -2687,8 +2678,7 @@ const file_internal_contract_wire_matching_proto_rawDesc = "" +
 	"\x0fis_stage_stable\x18* \x01(\bR\risStageStable\x12#\n" +
 	"\ris_releasable\x18+ \x01(\bR\fisReleasable\x12(\n" +
 	"\x10can_save_listing\x18, \x01(\bR\x0ecanSaveListing\x12)\n" +
-	"\x10refuses_commands\x18< \x01(\bR\x0frefusesCommands\x12,\n" +
-	"\x12can_admit_commands\x18= \x01(\bR\x10canAdmitCommandsJ\x04\b\x14\x10\x15J\x04\b\x1f\x10 \"\x98\x03\n" +
+	"\x10refuses_commands\x18< \x01(\bR\x0frefusesCommandsJ\x04\b\x14\x10\x15J\x04\b\x1f\x10 J\x04\b=\x10>\"\x98\x03\n" +
 	"\vLostPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12$\n" +

@@ -125,7 +125,6 @@ func (m *PaymentHold) CloneVT() *PaymentHold {
 	r.IsReleasable = m.IsReleasable
 	r.CanSaveListing = m.CanSaveListing
 	r.RefusesCommands = m.RefusesCommands
-	r.CanAdmitCommands = m.CanAdmitCommands
 	if rhs := m.StatementDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1157,18 +1156,6 @@ func (m *PaymentHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.CanAdmitCommands {
-		i--
-		if m.CanAdmitCommands {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
 	}
 	if m.RefusesCommands {
 		i--
@@ -3139,9 +3126,6 @@ func (m *PaymentHold) SizeVT() (n int) {
 	if m.RefusesCommands {
 		n += 3
 	}
-	if m.CanAdmitCommands {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5009,26 +4993,6 @@ func (m *PaymentHold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefusesCommands = bool(v != 0)
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CanAdmitCommands", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.CanAdmitCommands = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10327,26 +10291,6 @@ func (m *PaymentHold) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RefusesCommands = bool(v != 0)
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CanAdmitCommands", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.CanAdmitCommands = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,7 +18,7 @@ func closesGate(decision *ledger.LostDecision) bool {
 	return mayBarVersion(decision) || decision.Action == actionUnreadable
 }
 
-// openCommandGate follows recordDecisions. It ends the pass while the gate must stay closed.
+// openCommandGate follows recordDecisions, of this pass or of the one that ended the comparison. It ends the pass while the gate must stay closed.
 func (p *pass) openCommandGate(done func(error)) {
 	if !slices.ContainsFunc(p.holds, (*wire.PaymentHold).GetRefusesCommands) {
 		done(nil)
@@ -38,7 +38,7 @@ func (p *pass) requireClosedDeployments(done func(error)) {
 
 func (p *pass) admitCommands(done func(error)) {
 	p.runForEach(len(p.holds), func(partition int, done func(error)) {
-		if hold := p.holds[partition]; !hold.GetRefusesCommands() || !hold.CanAdmitCommands {
+		if !p.holds[partition].GetRefusesCommands() {
 			done(nil)
 			return
 		}

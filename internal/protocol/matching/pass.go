@@ -88,11 +88,11 @@ func (p *pass) selectSteps() []step {
 			p.requireLastPart, p.requireCompleteListing, p.markRecords, p.confirmEpochs, p.finishComparison,
 		}
 	case stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE:
-		return []step{func(done func(error)) {
+		return []step{p.openCommandGate, func(done func(error)) {
 			done(errors.New("the hold is manual; see 'quorate effects lost', and then run 'quorate effects release'"))
 		}}
 	}
-	return []step{p.requireStableStage, p.requireSettledDecisions, p.deliverPayments, p.requireAllClosed, p.releaseHolds}
+	return []step{p.openCommandGate, p.requireStableStage, p.requireSettledDecisions, p.deliverPayments, p.requireAllClosed, p.releaseHolds}
 }
 
 func (p *pass) readHolds(done func(error)) {

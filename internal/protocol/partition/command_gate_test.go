@@ -262,3 +262,39 @@ func TestNewLeaderTakesCommandsDuringAHoldAndAnArchiveOutage(t *testing.T) {
 		c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
 	}
 }
+
+// The fifth release ends the comparison while a lost deployment is open, and an operator can then ask for the release.
+func TestUpgradeAfterTheComparisonKeepsTheGateClosed(t *testing.T) {
+	for _, protocolVersion := range []uint32{version.Fifth, version.Supported.Newest} {
+		for _, lastStage := range []wire.ManualHoldStage{wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE, wire.ManualHoldStage_MANUAL_HOLD_STAGE_RELEASING} {
+			t.Run(fmt.Sprintf("protocol %d, %v", protocolVersion, lastStage), func(t *testing.T) {
+				c := matchedCluster{attachArchive(t, newTestClusterAtVersion(t, 1, 1, 3, protocolVersion))}
+				for _, replica := range c.group.replicas {
+					replica.setArchive(c.archive)
+				}
+				c.config.Gateways[0].ListURL = "simulated"
+				c.startMatcher()
+				deployment, _ := c.loseRequiringDeployment()
+				c.group.beginEpoch(2)
+				c.RunFor(30 * time.Second)
+				for stage := wire.ManualHoldStage_MANUAL_HOLD_STAGE_AWAITING_RELEASE; stage <= lastStage; stage++ {
+					hold := &wire.ManualHold{Stage: stage, Epoch: 2}
+					response := c.sendOperation(&wire.EffectOperation{
+						Action: wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: coretest.Gateway,
+						Matching: &wire.MatchingStep{Step: &wire.MatchingStep_ChangeManualHold{ChangeManualHold: &wire.ManualHoldChange{Hold: hold}}},
+					})
+					require.Zero(t, response.Code, response.Message)
+				}
+				c.requireClosedGate("a/1")
+				for _, request := range deployment {
+					require.Zero(t, c.call(request).Code)
+				}
+				c.RunFor(5 * time.Second)
+				c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
+				c.group.elect(2, true)
+				c.RunFor(5 * time.Second)
+				c.requireResult("3", c.call(c.newCommand("add:a/1:a", "a/1")))
+			})
+		}
+	}
+}

@@ -99,9 +99,9 @@ func (d *Driver) logJobCancellations() {
 	}
 }
 
-// RefuseOperation reports whether it has refused r, because r is an operation that the leader must not log.
+// RefuseOperation reports whether it has answered r, because r is an operation that the leader must not log.
 func (d *Driver) RefuseOperation(r *request.Request) bool {
-	return d.refuseEvent(r) || d.Holds.RefuseForMatching(r) || d.refuseUnconfiguredGateway(r)
+	return d.refuseEvent(r) || d.Holds.AdmitWithoutEntry(r) || d.Holds.RefuseForMatching(r) || d.refuseUnconfiguredGateway(r)
 }
 
 // AddToStatus adds what only the leader knows: the frontier, the state of the holds, and the last failed call of each gateway.

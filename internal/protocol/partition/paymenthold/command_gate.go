@@ -6,6 +6,8 @@ package paymenthold
 // Rule: while a partition has a hold whose cause discards history, it takes no new command. Package matching lists the lost
 // decisions of all partitions, waits until no lost deployment and no unreadable history is open, and then admits commands
 // for the partition's epoch. Queries, retries of kept commands, deployments, and pending sends and timers still run.
+// Below version.CommandGate the admission is not logged, so matching repeats it for each leader. The stage of the hold
+// admits nothing, because the fifth release ends a comparison while a lost deployment is open.
 //
 // Invariant: a partition that may have lost history knows the cause before it proposes a command.
 //
@@ -29,23 +31,29 @@ import (
 )
 
 // IsGateClosed reads the executed state, so it applies to the commands of the next entry.
-func (h *Holds) IsGateClosed() (isClosed bool) {
+func (h *Holds) IsGateClosed() bool {
 	losses := h.GetMachine().GetLostHistory()
-	if losses.HasAdmittedCommands() {
+	if losses.HasAdmittedCommands() || h.admittedEpoch != 0 && h.admittedEpoch == h.GetMachine().GetLineage().GetEpoch() {
 		return false
 	}
 	for _, gateway := range h.listHoldableGateways() {
 		loss, isHeld := losses.FindPossibleLoss(gateway.Name)
-		if !isHeld {
-			continue
+		if isHeld && slices.ContainsFunc(h.listHoldCauses(loss), func(cause string) bool { return config.HoldCause(cause).DiscardsHistory() }) {
+			return true
 		}
-		// No comparison ends with an open deployment. Below version.CommandGate, only that admits commands.
-		if loss.Stage > wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING {
-			return false
-		}
-		isClosed = isClosed || slices.ContainsFunc(h.listHoldCauses(loss), func(cause string) bool { return config.HoldCause(cause).DiscardsHistory() })
 	}
-	return isClosed
+	return false
+}
+
+// AdmitWithoutEntry reports whether it has answered r, an admission that the partition's protocol version cannot log.
+func (h *Holds) AdmitWithoutEntry(r *request.Request) bool {
+	epochID := r.GetEffectOperation().GetMatching().GetAdmitCommands()
+	if epochID != h.GetMachine().GetLineage().GetEpoch() || epochID == 0 || h.HasRule(version.CommandGate) {
+		return false
+	}
+	h.admittedEpoch = epochID
+	h.Requests.Answer(r, &wire.Response{})
+	return true
 }
 
 // RefuseAtGate requires IsGateClosed, and reports whether it has refused r.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
 	"github.com/nivara-health/quorate/internal/library/config"
-	"github.com/nivara-health/quorate/internal/library/version"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
 	"github.com/nivara-health/quorate/internal/protocol/partition/coldstart"
 	"github.com/nivara-health/quorate/internal/protocol/partition/epochclock"
@@ -30,6 +29,8 @@ type Holds struct {
 	// isHolding publishes whether list has elements.
 	isHolding    atomic.Bool
 	archivedLoss archivedLoss
+	// admittedEpoch is that of the last AdmitWithoutEntry, or 0.
+	admittedEpoch uint64
 }
 
 // IsHoldingPayments reports whether this replica leads and has a payment hold. It is safe for concurrent use.
@@ -125,7 +126,7 @@ func (h *Holds) CompleteHolds(outboxes []*wire.OutboxState, getStableOutbox func
 			hold.Causes = h.listHoldCauses(loss)
 		}
 		hold.IsReleasable, hold.CanSaveListing = true, true // A node of the fifth release requires IsReleasable.
-		hold.RefusesCommands, hold.CanAdmitCommands = h.IsGateClosed(), h.HasRule(version.CommandGate)
+		hold.RefusesCommands = h.IsGateClosed()
 		isListingIncomplete := slices.Contains(hold.Causes, string(config.HoldCauseUnreadableHistory)) || outbox.HasSeveralScopesSince(hold.SinceUnixNanos)
 		if isListingIncomplete && hold.Gateway != config.PlaceholderGateway {
 			hold.NeedsStatement = hold.Stage == wire.ManualHoldStage_MANUAL_HOLD_STAGE_COMPARING
