@@ -89,6 +89,7 @@ func verifyScopeChangeOnANewArchive(t *testing.T, l *lineageTest) {
 		return gateways
 	})
 	require.NoError(t, restored.Start())
+	acknowledgeLostArchive(t, restored.clusterFilePath)
 	l.waitForHoldThatNeedsAStatement(restored)
 }
 

@@ -57,6 +57,9 @@ func TestRestoreDoesNotSendAnIntentThatWasDeclinedInLostHistory(t *testing.T) {
 				flags = []string{"--new-archive"}
 			}
 			n.restoreToOwnNodes(flags...)
+			if losesArchive {
+				acknowledgeLostArchive(t, n.clusterFilePath)
+			}
 			n.run(0, "effects", "release")
 			n.run(0, "effects", "resume")
 			require.Contains(t, n.waitForReviews(), reason)

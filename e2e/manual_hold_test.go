@@ -3,8 +3,10 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,11 +46,24 @@ func TestSecondRestoreInheritsTheHoldOfARestoreUntilATime(t *testing.T) {
 	})
 }
 
+// acknowledgeLostArchive opens the command gate after a restore with --new-archive.
+func acknowledgeLostArchive(t *testing.T, clusterFilePath string) {
+	waitUntil(t, func() error {
+		output, err := newCommand(t, "effects", "lost", "--cluster", clusterFilePath).Output()
+		if err == nil && !strings.Contains(string(output), "unreadable:archive") {
+			err = fmt.Errorf("the output is %q, expected the decision unreadable:archive", output)
+		}
+		return err
+	})
+	runCommand(t, 0, "effects", "acknowledge", "--decisions", "--cluster", clusterFilePath)
+}
+
 func TestRestoreOntoANewArchivePaysNothingTwice(t *testing.T) {
 	testLossWithForgottenKeys(t, "new_archive", func(*nightlyTest) {}, func(n *nightlyTest) {
 		require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "archive")))
 		n.rollsForward = false
 		n.restoreToOwnNodes("--new-archive")
+		acknowledgeLostArchive(t, n.clusterFilePath)
 	})
 }
 

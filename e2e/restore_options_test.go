@@ -165,6 +165,9 @@ func TestRestoreFromAnotherLocationOrOntoANewArchiveContinuesTheSchedule(t *test
 		require.True(t, node.Backup.IsEnabled())
 		require.Equal(t, flags != nil, node.Backup.URL == newArchivePath)
 		require.NoError(t, restored.Start())
+		if flags != nil {
+			acknowledgeLostArchive(t, restored.clusterFilePath)
+		}
 		l.registerAndArchive(restored.client, 0)
 		name := strings.TrimSpace(runCommand(t, 0, "backup", "create", "--on-nodes", "--cluster", restored.clusterFilePath).stdout)
 		runCommand(t, 0, "backup", "verify", name, "--no-archive", "--url", node.Backup.URL, "--key-file", node.Backup.KeyFile)

@@ -18,6 +18,7 @@ Matching already reads the discarded entries of all partitions, and has a record
 | What opens it | The release; the end of the comparison; a step of its own | A step. Commands must book lost payments before the release, and the comparison can wait days for a bank's statement. Protocol 5 cannot log that step, so each leader keeps it in memory. The end of the comparison was [no substitute](bugs/upgrade_during_hold_opens_gate.md). |
 | How a leader learns of its own accepted loss | Another read of the archive in each process; the cold start's comparison | The comparison, which already listed the acceptances. The leader logs the result, so a new process needs no archive, and the rule that declined leadership during the search is gone. |
 | How a peer learns of it | A record in the archive that all partitions read; the spread of the manual hold; the channel's confirmation | The confirmation, which each cold start awaits anyway. A record costs a further request after the confirmations, and the spread left 0.6 s in which a tester got [11 receipts](bugs/cold_start_hides_staged_deployment.md). |
+| A new archive | Open the gate, since it lists no deployment; record the lost archive as unreadable history | The second. With the first, a barred version gave [1,057 receipts](bugs/new_archive_opens_gate.md). |
 | A cluster without a gateway | A hold after every cold start; a hold only with a known cause | The second. The first would stop jobs at the upgrade of a cluster that once accepted a loss. |
 
 A restore of the latest cut closes no gate, although it can discard an activation that some partition has archived. No payment of that version was stable,

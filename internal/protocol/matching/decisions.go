@@ -137,6 +137,11 @@ func digestEpochs(epochIDs []uint64) string {
 
 func (p *pass) recordDecisions(done func(error)) {
 	decisions := p.listLastDecisions()
+	// The history after the cut is in no archive, so the absence of a lost deployment shows nothing.
+	if slices.Contains(p.causes, string(config.HoldCauseNewArchive)) {
+		lostArchive := ledger.LostDecision{Action: actionUnreadable, Target: "archive", Time: time.Unix(0, p.getLossStart()).UTC()}
+		decisions = append(decisions, &decisionRecord{LostDecision: lostArchive})
+	}
 	if len(decisions) == 0 {
 		done(nil)
 		return

@@ -190,6 +190,17 @@ func TestUnreadableHistoryStopsCommandsUntilItIsAcknowledged(t *testing.T) {
 	c.requireResult("2", c.call(c.newCommand("add:a/1:a", "a/1")))
 }
 
+func TestNewArchiveStopsCommandsUntilItsLossIsAcknowledged(t *testing.T) {
+	c := newMatchedCluster(t)
+	entryCount := c.removeAppliedResolutionFromArchive()
+	c.config.HoldCauses = []config.HoldCause{config.HoldCauseNewArchive}
+	c.loseHistory(entryCount)
+	c.requireClosedGate("a/1")
+	c.acknowledgeDecision(coretest.Gateway, "unreadable:archive")
+	require.NotNil(t, c.call(c.newCommand("put:a/1:row:1", "a/1")).Receipt)
+	require.True(t, c.group.getLeader().IsHoldingPayments())
+}
+
 func TestEmptyMountPointOpensNoGate(t *testing.T) {
 	c := matchedCluster{newArchivedCluster(t)}
 	c.loseRequiringDeployment()

@@ -18,6 +18,7 @@ func (c matchedCluster) losePaymentByOtherMeans() string {
 	entryCount := c.removeAppliedResolutionFromArchive()
 	c.config.HoldCauses = []config.HoldCause{config.HoldCauseNewArchive}
 	c.loseHistory(entryCount)
+	c.acknowledgeDecision(coretest.Gateway, "unreadable:archive")
 	call := c.gateway.Log.Calls[0]
 	return formatPayment(call.Key, call.Body)
 }

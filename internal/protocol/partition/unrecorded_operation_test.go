@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/contract/wire"
+	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/library/config"
 	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
@@ -51,6 +52,8 @@ func TestResubmittedKeyWhoseResolutionANewArchiveLacksIsNotSent(t *testing.T) {
 	entryCount := c.removeAppliedResolutionFromArchive()
 	c.config.HoldCauses = []config.HoldCause{config.HoldCauseNewArchive}
 	c.loseHistory(entryCount)
+	c.acknowledgeDecision(coretest.Gateway, "unreadable:archive")
+	c.RunFor(time.Minute)
 	c.releaseManualHold()
 	require.NotNil(t, c.call(c.newCommand("emit:a/1:claim", "a/1")).Receipt)
 	c.RunFor(10 * time.Second)
