@@ -9,7 +9,8 @@ import (
 // checkJobRuns requires that each run counts exactly its visits in the send queue and in attempts. A cancelled run drops them uncounted.
 func (c *checker) checkJobRuns() {
 	progresses := jobs.ReadProgresses(&c.store)
-	if len(progresses) == 0 {
+	// An entry that reads a corrupt value drops the visits that it dequeues afterwards. Its digest then differs, so the replica is rebuilt.
+	if len(progresses) == 0 || c.MayHaveCorruptRows && c.metadata.HasReadCorruptValue {
 		return
 	}
 	sends := state.ReadAll[corepb.Send](&c.store, state.SubqueuePrefix)
