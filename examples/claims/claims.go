@@ -81,11 +81,11 @@ func ReplaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (re
 	}
 
 	claim.SetCharge(share, accumulatorKey)
-	claim.InheritIdentity(&replaced)
-	// The request of an earlier revision must stay a duplicate until it is below the floor too.
-	if latestEnd := getLatestServiceEnd(ctx, &replaced); latestEnd > claim.ServiceEndUnixSeconds {
-		claim.CorrectedEndUnixSeconds, claim.ServiceEndUnixSeconds = claim.ServiceEndUnixSeconds, latestEnd
+	if err := claim.InheritIdentity(&replaced); err != nil {
+		return result, err
 	}
+	// The request of an earlier revision must stay a duplicate until it is below the floor too.
+	claim.ServiceEndUnixSeconds = max(claim.ServiceEndUnixSeconds, getLatestServiceEnd(ctx, &replaced))
 	eligibility.Members.Put(ctx, request.MemberID, member)
 	claimStore.PutClaim(ctx, request.MemberID, request.ClaimID, &claim)
 	service := payout.ServiceTime{EndUnixSeconds: claim.ServiceEndUnixSeconds}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/examples/claims/adjudication"
 	"github.com/nivara-health/quorate/examples/claims/payout"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 	"github.com/nivara-health/quorate/sdk"
 	"github.com/nivara-health/quorate/sdk/sdktest"
 )
@@ -80,15 +82,78 @@ func TestServiceCannotRepeatTheClaimOfATenantUnderAnotherProvider(t *testing.T) 
 	}
 }
 
-func TestServiceCannotRepeatATenantsClaimWithACorrectedDate(t *testing.T) {
+func TestServiceCannotRepeatAnyRevisionOfATenantsClaim(t *testing.T) {
 	f := newTenantFixture(t)
 	f.SetTime(f.parseDate("2027-12-01"))
-	require.Empty(t, f.callForProvider("second", true, "submit_claim", newDatedClaim("C1", "2027-06-05", 100)))
-	for _, date := range []string{"2027-06-03", "2027-06-07", "2027-06-04"} {
-		require.Empty(t, f.callForProvider("second", true, "replace_claim", newDatedClaim("C1", date, 100)))
-		require.Equal(t, "duplicate_claim", f.callForProvider(providerID, false, "submit_claim", newDatedClaim("C1", date, 100)), date)
+	revisions := []adjudication.SubmitClaimRequest{
+		newDatedClaim("C1", "2027-06-05", 100), newDatedClaim("C1", "2027-06-05", 150), newDatedClaim("C1", "2027-06-03", 150),
+		newDatedClaim("C1", "2027-06-07", 80), newDatedClaim("C1", "2027-06-04", 100),
 	}
-	require.Empty(t, f.callForProvider(providerID, false, "submit_claim", newDatedClaim("C1", "2027-06-02", 100)))
+	name := "submit_claim"
+	for index, revision := range revisions {
+		require.Empty(t, f.callForProvider("second", true, name, revision))
+		for _, copied := range revisions[:index+1] {
+			require.Equal(t, "duplicate_claim", f.callForProvider(providerID, false, "submit_claim", copied), "revision %d: %+v", index, copied)
+		}
+		name = "replace_claim"
+	}
+	require.Empty(t, f.callForProvider(providerID, false, "submit_claim", newDatedClaim("C1", "2027-06-05", 120)))
+}
+
+// callAsFifthRelease submits or replaces the claim C1 of a tenant. That release's module leaves BilledHistoryCents as it is, as an unknown field.
+func (f *fixture) callAsFifthRelease(name string, billedCents int64) {
+	var previous adjudication.Claim
+	require.NoError(f.t, f.Run(func(ctx *sdk.Context) error {
+		previous, _ = claimTable.Get(ctx, memberID, "C1")
+		return nil
+	}))
+	require.Empty(f.t, f.callForProvider("second", true, name, newClaim("C1", billedCents)))
+	require.NoError(f.t, f.Run(func(ctx *sdk.Context) error {
+		stored, _ := claimTable.Get(ctx, memberID, "C1")
+		stored.BilledHistoryCents = previous.BilledHistoryCents
+		claimTable.Put(ctx, memberID, "C1", stored)
+		return nil
+	}))
+}
+
+func TestTenantsClaimWithoutItsBilledHistoryBarsItsIDUntilItIsReversed(t *testing.T) {
+	for _, name := range []string{"submit_claim", "replace_claim"} {
+		f := newTenantFixture(t)
+		if name == "replace_claim" {
+			require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("C1", 100)))
+		}
+		f.callAsFifthRelease(name, 150)
+		require.Equal(t, "duplicate_claim", f.callForProvider(providerID, false, "submit_claim", newClaim("C1", 7)), name)
+		require.Empty(t, f.callForProvider("second", true, "replace_claim", newClaim("C1", 100)))
+		require.Equal(t, "duplicate_claim", f.callForProvider(providerID, false, "submit_claim", newClaim("C1", 7)), name)
+		require.Empty(t, f.callForProvider("second", true, "reverse_claim", newClaim("C1", 100)))
+		require.Empty(t, f.callForProvider(providerID, false, "submit_claim", newClaim("C1", 7)))
+	}
+}
+
+func TestServiceCannotRepeatARevisionThatTheFifthReleaseHasUndone(t *testing.T) {
+	f := newTenantFixture(t)
+	require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("C1", 100)))
+	f.callAsFifthRelease("replace_claim", 150)
+	f.callAsFifthRelease("replace_claim", 100)
+	knownbug.ExpectFailure(t, "rollback_hides_claim_revision", func() error {
+		if code := f.callForProvider(providerID, false, "submit_claim", newClaim("C1", 150)); code != "duplicate_claim" {
+			return fmt.Errorf("the rejection code of a copy of revision 1 is %q, expected duplicate_claim", code)
+		}
+		return nil
+	})
+}
+
+func TestBilledHistoryOfATenantsClaimIsBounded(t *testing.T) {
+	f := newTenantFixture(t)
+	require.Empty(t, f.callForProvider("second", true, "submit_claim", newClaim("C1", 200)))
+	for billedCents := int64(199); billedCents >= 100; billedCents-- {
+		require.Empty(t, f.callForProvider("second", true, "replace_claim", newClaim("C1", billedCents)))
+	}
+	require.Equal(t, "invalid_claim", f.callForProvider("second", true, "replace_claim", newClaim("C1", 99)))
+	require.Empty(t, f.callForProvider("second", true, "replace_claim", newClaim("C1", 100)))
+	require.Equal(t, "duplicate_claim", f.callForProvider(providerID, false, "submit_claim", newClaim("C1", 200)))
+	require.Empty(t, f.callForProvider(providerID, false, "submit_claim", newClaim("C1", 99)))
 }
 
 func TestLostPayoutOfATenantBarsItsIDOnlyUntilItsClaimIsStored(t *testing.T) {
@@ -105,8 +170,9 @@ func TestSharedClaimIDsFollowTheModelThroughExpiry(t *testing.T) {
 		id, provider         string
 		isTenant, isReversed bool
 		// day is the latest of any revision.
-		day, currentDay int
-		cents           int64
+		day           int
+		cents         int64
+		revisionCents []int64
 	}
 	for seed := range uint64(100) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newTenantFixture(t)
@@ -126,12 +192,12 @@ func TestSharedClaimIDsFollowTheModelThroughExpiry(t *testing.T) {
 				id: []string{"C1", "c1", "C10"}[random.IntN(3)], provider: tenantIDs[random.IntN(3)], isTenant: random.IntN(4) > 0,
 				day: floorDay + random.IntN(3), cents: 1 + random.Int64N(3),
 			}
-			request.currentDay = request.day
+			request.revisionCents = []int64{request.cents}
 			name, expectedCode := []string{"submit_claim", "submit_claim", "replace_claim", "reverse_claim"}[random.IntN(4)], ""
 			index := slices.IndexFunc(claims, func(stored *modelClaim) bool { return stored.id == request.id && stored.provider == request.provider })
 			switch {
 			case name == "submit_claim" && slices.ContainsFunc(claims, func(stored *modelClaim) bool {
-				isSameService := !stored.isReversed && (stored.day == request.day || stored.currentDay == request.day) && stored.cents == request.cents
+				isSameService := !stored.isReversed && request.day <= stored.day && slices.Contains(stored.revisionCents, request.cents)
 				return strings.EqualFold(stored.id, request.id) && (stored.provider == request.provider || !stored.isTenant || !request.isTenant && isSameService)
 			}):
 				expectedCode = "duplicate_claim"
@@ -145,7 +211,7 @@ func TestSharedClaimIDsFollowTheModelThroughExpiry(t *testing.T) {
 			case name == "replace_claim":
 				payableCents[request.provider] += request.cents - claims[index].cents
 				request.day = min(request.day, claims[index].day) // A later one can outlive the date in the payout's key.
-				claims[index].currentDay, claims[index].cents = request.day, request.cents
+				claims[index].cents, claims[index].revisionCents = request.cents, append(claims[index].revisionCents, request.cents)
 			default:
 				payableCents[request.provider] -= claims[index].cents
 				claims[index].isReversed = true

@@ -37,8 +37,9 @@ type Claim struct {
 	IsFromTenant bool `quorate:"10,is_from_tenant,optional"`
 	// SharedClaimID is the exact ID of a row of ClaimStore.SharedClaims, and is empty in any other row.
 	SharedClaimID string `quorate:"11,shared_claim_id,optional"`
-	// CorrectedEndUnixSeconds is the last second of this revision's service date if an earlier revision had a later one, and is otherwise 0.
-	CorrectedEndUnixSeconds int64 `quorate:"12,corrected_end_unix_seconds,optional"`
+	// BilledHistoryCents has the billed total of each revision of a tenant's claim, oldest first and without consecutive repeats.
+	// An earlier release neither writes nor extends it; see hasBilledHistory.
+	BilledHistoryCents []int64 `quorate:"12,billed_history_cents,optional"`
 }
 
 // Line is one billed procedure.

@@ -1,6 +1,8 @@
 package adjudication
 
 import (
+	"slices"
+
 	"github.com/nivara-health/quorate/examples/claims/eligibility"
 	"github.com/nivara-health/quorate/examples/claims/identifier"
 	"github.com/nivara-health/quorate/examples/claims/payout"
@@ -9,6 +11,9 @@ import (
 
 // maxClaimIDBytes lets a member ID and a claim ID fit in one row key.
 const maxClaimIDBytes = 200
+
+// maxBilledChangeCount bounds Claim.BilledHistoryCents, and so the totals for which a tenant can bar a claim ID.
+const maxBilledChangeCount = 100
 
 // ErrDuplicateClaim rejects a claim whose ID ReserveClaimID has refused.
 var ErrDuplicateClaim = sdk.Reject("duplicate_claim",
@@ -72,9 +77,18 @@ func (c *Claim) SetCharge(share eligibility.Share, key eligibility.AccumulatorKe
 	c.Year, c.Sequence = key.Year, key.Sequence
 }
 
-// InheritIdentity copies the fields that a replacement keeps.
-func (c *Claim) InheritIdentity(replaced *Claim) {
+// InheritIdentity copies the fields that a replacement keeps, and extends the billed history. An incomplete history is dropped.
+func (c *Claim) InheritIdentity(replaced *Claim) error {
 	c.UnknownFields, c.IsFromTenant, c.SharedClaimID = replaced.UnknownFields, replaced.IsFromTenant, replaced.SharedClaimID
+	c.ServiceEndUnixSeconds = max(c.ServiceEndUnixSeconds, replaced.ServiceEndUnixSeconds)
+	if !replaced.hasBilledHistory() {
+		return nil
+	}
+	c.BilledHistoryCents = slices.Compact(append(replaced.BilledHistoryCents, c.BilledCents))
+	if len(c.BilledHistoryCents) > 1+maxBilledChangeCount {
+		return sdk.Reject("invalid_claim", "claim_id has 100 replacements that changed its billed total, which is the limit")
+	}
+	return nil
 }
 
 // GetCharge returns the arguments of Member.RefundShare.

@@ -2,13 +2,14 @@ package adjudication
 
 // A member's claim ID is unique among all providers, except that a tenant cannot take it from another provider. A tenant's claim is
 // repeated by a tenant only under the same provider. A caller without a tenant acts for any provider, so it also repeats that
-// claim under another one, but only with its service date and billed amount, and while it is payable. Any later claim with the
+// claim under another one, but only while that is payable, and only if it may be a copy of one of its revisions. Any later claim with the
 // ID of such a caller's claim is a duplicate, so each ID has at most one of those.
 //
 // The first claim with an ID has that ID as its key. The others are shared claims, in a table of their own.
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/nivara-health/quorate/examples/claims/eligibility"
 	"github.com/nivara-health/quorate/examples/claims/identifier"
@@ -36,7 +37,9 @@ func FormatSharedKey(claimID, providerID string) string {
 // ReserveClaimID reports whether request is no duplicate, and then sets the fields of claim that PutClaim needs.
 // It adds the ID to cases, which the caller stores together with the claim.
 func (s *ClaimStore) ReserveClaimID(ctx *sdk.Context, request *SubmitClaimRequest, cases *eligibility.ClaimIDCases, claim *Claim) bool {
-	claim.IsFromTenant = ctx.GetCaller().Tenant != ""
+	if claim.IsFromTenant = ctx.GetCaller().Tenant != ""; claim.IsFromTenant {
+		claim.BilledHistoryCents = []int64{claim.BilledCents}
+	}
 	isUnused := reserveUnusedID(ctx, s.claims, request.MemberID, cases, request.ClaimID)
 	// The build would move the receiver of a method value to the heap, in each run.
 	isDuplicate := func(stored *Claim) bool { return claim.isDuplicateOf(stored) }
@@ -69,8 +72,17 @@ func (c *Claim) isDuplicateOf(stored *Claim) bool {
 	if !stored.IsFromTenant || stored.ProviderID == c.ProviderID {
 		return true
 	}
-	isSameDate := c.ServiceEndUnixSeconds == stored.ServiceEndUnixSeconds || c.ServiceEndUnixSeconds == stored.CorrectedEndUnixSeconds
-	return !c.IsFromTenant && !stored.IsReversed && isSameDate && stored.BilledCents == c.BilledCents
+	if c.IsFromTenant || stored.IsReversed {
+		return false
+	}
+	// The stored date is only an upper bound, because the row does not show a correction to an earlier date by the fifth release.
+	return !stored.hasBilledHistory() || c.ServiceEndUnixSeconds <= stored.ServiceEndUnixSeconds && slices.Contains(stored.BilledHistoryCents, c.BilledCents)
+}
+
+// hasBilledHistory is false if an earlier release has stored the claim or changed its billed total.
+func (c *Claim) hasBilledHistory() bool {
+	totalCount := len(c.BilledHistoryCents)
+	return totalCount > 0 && c.BilledHistoryCents[totalCount-1] == c.BilledCents
 }
 
 // findSharedClaim returns nil unless isMatch accepts a shared claim with claimID in some letter case.

@@ -59,7 +59,9 @@ func replaceClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (re
 	if claimStore.WasPaidToAnotherProvider(ctx, &request, &replaced) {
 		return result, adjudication.ErrDuplicateClaim
 	}
-	claim.InheritIdentity(&replaced)
+	if err := claim.InheritIdentity(&replaced); err != nil {
+		return result, err
+	}
 	_, err = replacePayment.Call(ctx, storeClaim(ctx, &request, &claim, &charge))
 	return claim.BuildResult(), err
 }
