@@ -48,7 +48,7 @@ type Revocation struct {
 	Replicated bool `json:"replicated"`
 	// Complete means that more than half of the nodes have it too, so that all others refuse the token
 	// by the end of their token lease. Otherwise one side of a split may accept it for as long as that lasts.
-	// It is false while Unarchived is true.
+	// It is false while Unarchived is true, and unless every partition has confirmed the hold of the token's work.
 	Complete bool `json:"complete"`
 	// Unarchived means that the node could not record the revocation in the archive, so that a restore may undo it.
 	Unarchived bool `json:"unarchived,omitempty"`

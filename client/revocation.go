@@ -20,7 +20,7 @@ var ErrRevocationIncomplete = errors.New("only some nodes have confirmed the rev
 
 // RevokeTokenEverywhere revokes a token through the control group. Unless more than half of the nodes then
 // confirm it, it tells each node. Its error then wraps ErrRevocationIncomplete and names the nodes that may still accept the token, or is ErrRevocationUnarchived.
-// From protocol 6, each partition holds the token's deferred work once the control group has the revocation. HoldCaller does not need that group.
+// From protocol 6, each partition holds the token's deferred work. A nil error does not confirm that; HoldCaller and Revocation.Complete do.
 func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) error {
 	return c.revokeEverywhere(ctx, tokenID, "")
 }

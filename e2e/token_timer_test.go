@@ -66,6 +66,21 @@ func main() {}
 `
 
 func TestRevocationWithoutTheControlGroupHoldsARecurringTimer(t *testing.T) {
+	requireHoldWithoutControlGroup(t, func(c feedCluster, _, tokenID string) {
+		require.Contains(t, c.runCommand(1, "token", "revoke", tokenID, "--timeout", "8s").stderr, "may accept the token")
+	})
+}
+
+func TestHTTPRevocationWithoutTheControlGroupHoldsARecurringTimer(t *testing.T) {
+	requireHoldWithoutControlGroup(t, func(c feedCluster, nodeURL, tokenID string) {
+		revocation, err := c.Client.RevokeToken(t.Context(), nodeURL, tokenID)
+		require.NoError(t, err)
+		require.Equal(t, client.Revocation{}, revocation)
+	})
+}
+
+// requireHoldWithoutControlGroup calls revoke while the control group has no majority. nodeURL is that of a running node.
+func requireHoldWithoutControlGroup(t *testing.T, revoke func(c feedCluster, nodeURL, tokenID string)) {
 	c := startFeedCluster(t, localcluster.Options{NodeCount: 4, ReplicaCount: 1, PartitionCount: 4, ModuleDirectory: "../examples/transfers"})
 	deploySource(t, c.Cluster, recurringTimerSource)
 	secret, token, err := c.Client.CreateToken(t.Context(), client.TokenRequest{Name: "stolen", Roles: []string{"submit", "bank:treasurer"}})
@@ -82,7 +97,7 @@ func TestRevocationWithoutTheControlGroupHoldsARecurringTimer(t *testing.T) {
 		localcluster.KillNodes(c.GetNode(nodeID))
 	}
 
-	require.Contains(t, c.runCommand(1, "token", "revoke", token.ID, "--timeout", "8s").stderr, "may accept the token")
+	revoke(c, c.GetNode(status.Partitions[partition].Leader).URL, token.ID)
 	waitUntil(t, func() error {
 		return checkContains(c.runCommand(1, "status").stdout, "is held until 'quorate token release'")
 	})
@@ -96,7 +111,7 @@ func TestRevocationHoldsARecurringTimerThroughAColdStartAndARestore(t *testing.T
 	deploySource(t, c.Cluster, recurringTimerSource)
 	c.runCommand(0, "backup", "create", "--on-nodes")
 	tokenIDs := map[string]string{}
-	for _, name := range []string{"cli", "http", "kept"} {
+	for _, name := range []string{"cli", "http", "kept", "last"} {
 		secret, token, err := c.Client.CreateToken(t.Context(), client.TokenRequest{Name: name, Roles: []string{"submit", "bank:treasurer"}})
 		require.NoError(t, err)
 		holder, err := client.New(client.Config{URLs: []string{c.Nodes[0].URL}, Token: secret})
@@ -142,10 +157,20 @@ func TestRevocationHoldsARecurringTimerThroughAColdStartAndARestore(t *testing.T
 	localcluster.KillNodes(c.Nodes...)
 	restart()
 	requireHeld()
+	waitUntil(t, func() error { // No periodic upload follows the answer.
+		revocation, err := c.Client.RevokeToken(t.Context(), "", tokenIDs["last"])
+		if err == nil && !revocation.Complete {
+			return fmt.Errorf("the revocation is %+v, expected a complete one", revocation)
+		}
+		return err
+	})
+	localcluster.KillNodes(c.Nodes...)
 	// The restored cluster has none of the tokens.
 	require.NoError(t, c.ReplaceWithRestore(t.Context(), []string{"--url", c.Directory, "--key-file", filepath.Join(c.Directory, provision.DefaultBackupKeysName)}))
 	restart()
+	lastRunCount := readRunCount("last")
 	requireHeld()
+	require.Equal(t, lastRunCount, readRunCount("last"))
 
 	require.Contains(t, c.runCommand(1, "token", "release", "misspelled").stderr, "no caller with that name and tenant has been held")
 	c.runCommand(0, "token", "release", "cli")

@@ -41,8 +41,7 @@ func (c *tokenRevokeCommand) Run(ctx context.Context) error {
 	})
 }
 
-// holdWork repeats the hold that each leader logs by itself, to learn that it is in force and that a restore would keep it.
-// A leader learns of a revocation only from the control group, so without that group this is the only hold.
+// holdWork repeats the hold of the revocation with retries, until it is in force and a restore would keep it.
 func (c *tokenRevokeCommand) holdWork(ctx context.Context, clusterClient *client.Client) error {
 	process, err := clusterClient.GetProcess(ctx, "")
 	if err != nil {

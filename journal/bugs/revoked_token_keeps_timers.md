@@ -31,3 +31,6 @@
   The command now holds the work after any revocation that one node has taken (`TestRevocationWithoutTheControlGroupHoldsARecurringTimer`).
 - `sends list` showed the next run of a held job, and `sends discard` succeeded without ending it, so the job ran after the release. Only `jobs list` shows it now (`TestHeldJobsWaitAndTakeNoSlot`).
   A discard that cancels the job was not built: the same command is the remedy for an ID conflict, and would end the schedules of every held caller.
+
+**The HTTP route alone** left the hold to the leaders. It therefore held nothing without the control group, and a restore just after its answer lost the hold unreported, because the leaders' entries were not yet archived.
+The route now sends the stable operation to every partition, and `complete` includes their answers (`TestHTTPRevocationWithoutTheControlGroupHoldsARecurringTimer`, and the token `last` in the test of the restore).

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/google/uuid"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/nivara-health/quorate/client"
@@ -185,11 +187,34 @@ func (s *Server) postRevocation(_ http.ResponseWriter, r *http.Request) (any, *p
 	}
 	archiveResult := make(chan error, 1)
 	go func() { archiveResult <- s.archiveCredential(r.Context(), revoked) }()
+	holdResult := make(chan bool, 1)
+	go func() { holdResult <- keepWork != "" || s.holdRevokedWork(r.Context(), revoked) }()
 	stored := access.Find(s.backend.GetCatalog().GetCredentials(), revoked.TokenHash)
 	isReplicated := stored.GetRevoked() && stored.RevocationUnixNanos >= revoked.RevocationUnixNanos || s.replicateCredentials(r.Context(), revoked) == nil
 	isOnMajority := isReplicated && s.isRevokedOnMajority(r.Context(), revoked)
-	isArchived := <-archiveResult == nil
-	return client.Revocation{Replicated: isReplicated, Complete: isOnMajority && isArchived, Unarchived: !isArchived}, nil
+	isArchived, isHeld := <-archiveResult == nil, <-holdResult
+	return client.Revocation{Replicated: isReplicated, Complete: isOnMajority && isArchived && isHeld, Unarchived: !isArchived}, nil
+}
+
+// holdRevokedWork reports whether every partition has, within recordTimeout, the hold that revoked asks for, and a restore would keep it.
+// The hold that a leader logs by itself needs the control group, and is archived only with later entries.
+func (s *Server) holdRevokedWork(ctx context.Context, revoked *wire.Credential) bool {
+	if revoked.RevocationUnixNanos == 0 {
+		return true
+	}
+	id := uuid.Must(uuid.NewV7())
+	operation := &wire.EffectOperation{
+		OperationId: id[:], Action: wire.EffectAction_EFFECT_ACTION_HOLD_CALLER,
+		Key: access.GetCallerKey(revoked), RevocationUnixNanos: revoked.RevocationUnixNanos,
+	}
+	failures := make([]*problem, s.backend.Describe().PartitionCount)
+	var requests sync.WaitGroup
+	for partition := range uint32(len(failures)) {
+		request := &wire.Request{Group: partition, Operation: &wire.Request_EffectOperation{EffectOperation: operation}}
+		requests.Go(func() { _, failures[partition] = s.execute(ctx, request, recordTimeout) })
+	}
+	requests.Wait()
+	return cmp.Or(failures...) == nil
 }
 
 func (s *Server) isRevokedOnMajority(ctx context.Context, revoked *wire.Credential) bool {
