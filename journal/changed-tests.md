@@ -1341,3 +1341,14 @@ A model that wrote none of these has read their diffs.
 | The status of committed state omits `load` from its comparison | As strict. That field holds rates, and no state. |
 | The tests of delegated sends and segments are deleted | The mechanisms are gone. The trace test now counts its calls exactly, and `TestIntentWaitsUntilTheArchiveHasItsCauses` keeps the rule about an unwritten segment. |
 | The comparisons of a callback with its update are deleted, and the core's tests of updates run at protocol 6 | One definition remains. The table keeps its six cases of protocol 4, and a module of an earlier SDK has a test of its own. |
+
+## Clients, containers, and the timers of held jobs
+
+A model that wrote none of these changes has read their diffs.
+
+| Change | Verdict |
+|---|---|
+| `TestHeldJobsWaitAndTakeNoSlot` counts three blocked sends, and expects none in the list | The list no longer has a job's timer, which no discard ends. The test had also stopped checking the second partition and the count of failed sends. Both checks are back. |
+| The transcript "excess load ends a command at the overload timeout" has the caller's ID | Narrower, since no transcript then ended a command with a generated ID in that way. A second transcript restores that case, with a timeout of 2 s instead of 100 ms. |
+| The TypeScript test of an unknown authority expects `invalid_config` from one call | Stricter. It no longer repeats the call, and also covers a wrong scheme. |
+| `TestChecksumSettingAppliesWithStaticCredentials` also writes 6 MiB; `TestUnencryptedOrIncompleteURLIsRefused` passes no proxy | Stricter, and as strict. |

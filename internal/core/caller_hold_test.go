@@ -107,7 +107,11 @@ func TestHeldJobsWaitAndTakeNoSlot(t *testing.T) {
 	require.Contains(t, c.getJob("table/later/").Jobs[0].WaitingReason, "is held")
 	require.EqualValues(t, jobs.MaxRunCount, c.partitions[1].GetStatus().BlockedJobRunCount)
 	require.EqualValues(t, 3, c.partitions[0].GetStatus().Sends.BlockedCount, "those that have not begun")
-	require.Empty(t, c.partitions[0].GetSends().ListFailedSends(nil).Sends, "no discard ends the timer of a run")
+	require.Zero(t, c.partitions[1].GetStatus().Sends.GetBlockedCount())
+	for _, partition := range c.partitions {
+		require.Zero(t, partition.GetStatus().Sends.GetFailedCount())
+		require.Empty(t, partition.GetSends().ListFailedSends(nil).Sends, "no discard ends the timer of a run")
+	}
 	c.discardSends("script/table.control")
 
 	c.operate(0, wire.EffectAction_EFFECT_ACTION_CANCEL_JOB, "table/j0/")
