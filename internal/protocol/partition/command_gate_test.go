@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
+	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // createChangedDeployment returns the requests that stage and activate a version.
@@ -308,4 +309,27 @@ func TestUpgradeAfterTheComparisonKeepsTheGateClosed(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestColdStartAcrossAnAcceptedGapStopsCommands(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.loseRequiringDeployment()
+	names, err := c.store.List(t.Context(), "ledger/00000/")
+	require.NoError(t, err)
+	for _, name := range names {
+		require.NoError(t, c.store.Delete(t.Context(), name))
+	}
+	c.group.beginEpoch(2)
+	c.RunFor(10 * time.Second)
+	require.Nil(t, c.call(c.newCommand("put:a/1:row:1", "a/1")).Receipt)
+	archivedIndex := c.group.replicas[0].machine.GetLedger().GetArchiveState().ArchivedIndex
+	require.NoError(t, ledger.NewArchiveAt(c.store).AcceptGap(t.Context(), 0, archivedIndex))
+	c.RunFor(time.Minute)
+	require.Contains(t, c.group.getLeader().paymentHolds.ListPaymentHolds()[0].Causes, string(config.HoldCauseAcceptedLoss))
+	knownbug.ExpectFailure(t, "accepted_gap_opens_gate", func() error {
+		if c.call(c.newCommand("put:a/1:row:1", "a/1")).Receipt != nil {
+			return errors.New("the version that the lost deployment bars has run a command")
+		}
+		return nil
+	})
 }
