@@ -1352,3 +1352,23 @@ A model that wrote none of these changes has read their diffs.
 | The transcript "excess load ends a command at the overload timeout" has the caller's ID | Narrower, since no transcript then ended a command with a generated ID in that way. A second transcript restores that case, with a timeout of 2 s instead of 100 ms. |
 | The TypeScript test of an unknown authority expects `invalid_config` from one call | Stricter. It no longer repeats the call, and also covers a wrong scheme. |
 | `TestChecksumSettingAppliesWithStaticCredentials` also writes 6 MiB; `TestUnencryptedOrIncompleteURLIsRefused` passes no proxy | Stricter, and as strict. |
+
+## Job visits after a corrupt read
+
+Seed 9000002 failed on `pending_count of a job's run`, and `a67b7ad0` exempted that state. A model that wrote neither has read the change.
+
+**The test was wrong for that seed.** The entry stores `HasReadCorruptValue` and a changed digest with its other writes, so a restart keeps both. One such replica of three is rebuilt, one of two
+stops the partition, and a sole one stops its node. None gives a receipt, and a snapshot or a backup needs a comparison with the other voters.
+
+**The system is wrong in a case that the simulator never makes.** Replicas that hold the same corrupt value [confirm each other](bugs/shared_corrupt_value_is_confirmed.md). By the code, a snapshot also ignores
+the flag, so a replica that has it can spread its state after the others have lost their disks. That is outside the fault model.
+
+The exemption needs both the injected fault on that machine and the stored flag. It is slightly wider than its reason: it also skips the checks for duplicate visits and for the kind of run, and allows a count that is too low.
+That hides nothing while the fault corrupts one replica, whose state it requires to be replaced.
+
+| Other change from `2562ec49` to `445dd1e4` | Verdict |
+|---|---|
+| Restores with `--new-archive` acknowledge `unreadable:archive`, and one test then waits a simulated minute | As strict. No assertion changed, and a new test requires the closed gate. |
+| The test and the model of shared claim IDs refuse any revision's total | Stricter in what they refuse. The accepted copy with an earlier date is now a duplicate, and one with another total replaces it. |
+| The tests of revoked timers share their steps, and gain the HTTP route | Stricter |
+| `TestHeldJobsWaitAndTakeNoSlot` checks the sends of both partitions | Stricter |
