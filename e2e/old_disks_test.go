@@ -110,6 +110,7 @@ func TestColdStartAcrossAnAcceptedGapHasAManualHold(t *testing.T) {
 		})
 	}
 	n.waitForStatusText("accepted_loss")
+	acknowledgeLostArchive(t, n.clusterFilePath)
 	n.runTransfer("2027-01-02")
 	n.supplyStatement()
 	n.releaseAndDecline()

@@ -59,6 +59,9 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 		return nil, err
 	}
 	kept := &keptHistory{archive: a, partition: partition, epochs: lineages[keptIndex].Epochs}
+	if decisions, err = kept.appendGapDecisions(ctx, decisions); err != nil {
+		return nil, err
+	}
 	for _, lineage := range lineages {
 		fork := findFork(kept.epochs, lineage.Epochs)
 		if fork == nil || a.hasEpochEndedBefore(ctx, getEpochPrefix(partition, lineage.GetEpochID()), fork, sinceUnixNanos) {
@@ -73,6 +76,20 @@ func (a *Archive) ListLostDecisions(ctx context.Context, partition group.ID, epo
 		return nil, err
 	}
 	return slices.DeleteFunc(mergeStagings(decisions), func(decision LostDecision) bool { return decision.Time.UnixNano() < sinceUnixNanos }), nil
+}
+
+// LostArchiveTarget is the Target of the decision "unreadable" for history that no archive has.
+const LostArchiveTarget = "archive"
+
+// appendGapDecisions appends one "unreadable" for each epoch that began at an accepted gap. What followed that index is in no archive.
+func (h *keptHistory) appendGapDecisions(ctx context.Context, decisions []LostDecision) ([]LostDecision, error) {
+	gapIndexes, err := h.archive.listNumbers(ctx, getGapPrefix(h.partition), "")
+	for _, epoch := range h.epochs {
+		if !epoch.Genesis && slices.Contains(gapIndexes, epoch.ArchivedIndex) {
+			decisions = append(decisions, LostDecision{Action: "unreadable", Target: LostArchiveTarget, Time: time.Unix(0, epoch.UnixNanos).UTC()})
+		}
+	}
+	return decisions, err
 }
 
 // hasEpochEndedBefore is false if the archive does not show that.

@@ -138,8 +138,11 @@ func digestEpochs(epochIDs []uint64) string {
 func (p *pass) recordDecisions(done func(error)) {
 	decisions := p.listLastDecisions()
 	// The history after the cut is in no archive, so the absence of a lost deployment shows nothing.
-	if slices.Contains(p.causes, string(config.HoldCauseNewArchive)) {
-		lostArchive := ledger.LostDecision{Action: actionUnreadable, Target: "archive", Time: time.Unix(0, p.getLossStart()).UTC()}
+	isLostArchive := func(decision *decisionRecord) bool {
+		return decision.Action == actionUnreadable && decision.Target == ledger.LostArchiveTarget
+	}
+	if slices.Contains(p.causes, string(config.HoldCauseNewArchive)) && !slices.ContainsFunc(decisions, isLostArchive) {
+		lostArchive := ledger.LostDecision{Action: actionUnreadable, Target: ledger.LostArchiveTarget, Time: time.Unix(0, p.getLossStart()).UTC()}
 		decisions = append(decisions, &decisionRecord{LostDecision: lostArchive})
 	}
 	if len(decisions) == 0 {

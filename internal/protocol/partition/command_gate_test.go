@@ -19,7 +19,6 @@ import (
 	"github.com/nivara-health/quorate/internal/process/blobstore"
 	"github.com/nivara-health/quorate/internal/process/ledger"
 	"github.com/nivara-health/quorate/internal/protocol/matching"
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // createChangedDeployment returns the requests that stage and activate a version.
@@ -326,10 +325,7 @@ func TestColdStartAcrossAnAcceptedGapStopsCommands(t *testing.T) {
 	require.NoError(t, ledger.NewArchiveAt(c.store).AcceptGap(t.Context(), 0, archivedIndex))
 	c.RunFor(time.Minute)
 	require.Contains(t, c.group.getLeader().paymentHolds.ListPaymentHolds()[0].Causes, string(config.HoldCauseAcceptedLoss))
-	knownbug.ExpectFailure(t, "accepted_gap_opens_gate", func() error {
-		if c.call(c.newCommand("put:a/1:row:1", "a/1")).Receipt != nil {
-			return errors.New("the version that the lost deployment bars has run a command")
-		}
-		return nil
-	})
+	require.Nil(t, c.call(c.newCommand("put:a/1:row:1", "a/1")).Receipt, "the version that the lost deployment bars has run a command")
+	c.acknowledgeDecision(coretest.Gateway, "unreadable:archive")
+	require.NotNil(t, c.call(c.newCommand("put:a/1:row:1", "a/1")).Receipt)
 }
