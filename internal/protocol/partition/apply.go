@@ -26,7 +26,7 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 	}
 	p.readiness.PublishFence()
 	p.outputs.Committed = p.machine.Summarize()
-	p.digests.Tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, appliedIndex, p.machine.GetOutputDigest())
+	p.digests.Tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, appliedIndex, p.getOutputDigest())
 	// No check of a committed entry may wait for the next Execute: within Apply, CommittedStore is one entry ahead of Committed.
 	p.readWitness.ServeWaiting()
 	return nil
@@ -83,6 +83,15 @@ func (p *Partition) dropMachine() {
 	p.queries.DropSessionWaiters()
 }
 
+// getOutputDigest differs on each node once an entry has read a corrupt value. Replicas that share that value, as after the restore
+// of one copy, would otherwise confirm each other. Without a majority of intact ones the partition stops, and each keeps its state.
+func (p *Partition) getOutputDigest() uint64 {
+	if p.machine.GetScrubber().HasReadCorruptValue() {
+		return p.machine.GetOutputDigest() + uint64(p.config.NodeID)
+	}
+	return p.machine.GetOutputDigest()
+}
+
 // checkSoleVoter returns an error if an entry has read a corrupt value, and no other voter's digest can show that.
 func (p *Partition) checkSoleVoter() error {
 	if len(p.status.Voters) == 1 && p.machine.GetScrubber().HasReadCorruptValue() {
@@ -114,7 +123,7 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if entry.Epoch != nil {
 		// Digests of the last epoch confirm nothing in this one.
 		p.digests.Tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, entry.Index-1, p.outputs.Committed.OutputDigest)
-		p.digests.Tracker.RecordExecution(p.machine.GetOutputDigest())
+		p.digests.Tracker.RecordExecution(p.getOutputDigest())
 		p.digests.ReportedIndex = entry.Index - 1
 	}
 	if p.recordCommit(); p.leader == nil {
@@ -141,7 +150,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	if p.config.OnEntry != nil {
 		p.config.OnEntry(p.machine, p.config.Store)
 	}
-	digest = p.machine.GetOutputDigest()
+	digest = p.getOutputDigest()
 	if len(entry.Data) > 0 {
 		p.lastEntryTime = p.loop.GetElapsed()
 		p.activity.RecordEntry(&applied.Load, p.lastEntryTime-startTime, p.lastEntryTime)

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nivara-health/quorate/internal/verify/knownbug"
 )
 
 // callAfterCorruption corrupts one row on the leader and corruptCount-1 followers. It returns an error if a command that reads the row gets a receipt.
@@ -30,6 +28,8 @@ func TestLeaderReleasesNothingThatItAloneComputedFromACorruptRow(t *testing.T) {
 	}
 }
 
-func TestVotersReleaseNothingThatAllComputedFromACorruptRow(t *testing.T) {
-	knownbug.ExpectFailure(t, "shared_corrupt_value_is_confirmed", func() error { return callAfterCorruption(t, 3, 3) })
+func TestVotersReleaseNothingThatAMajorityComputedFromACorruptRow(t *testing.T) {
+	for _, counts := range [][2]int{{2, 2}, {3, 2}, {3, 3}, {5, 3}, {5, 5}} {
+		require.NoError(t, callAfterCorruption(t, counts[0], counts[1]), "%d voters, of which %d are corrupt", counts[0], counts[1])
+	}
 }
