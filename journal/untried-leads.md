@@ -37,3 +37,18 @@ Each run used real processes of eb121b78, with one node, and no load or fault bu
   `lost_restriction_is_only_listed`, `late_request_passes_pause`, `stuck_log_entry`.
 - Without a name: an entry's leaves above 32 MiB in a snapshot; the unbudgeted work of `applyPaymentReport` and `tryBeginRun`; a rehearsal before a partition's first segment; 429s on look-ups that slow the sends;
   all leaders on one node while the archive refuses writes; deployments of 15 to 48 s in an overload.
+
+## After the changes of protocol 6
+
+Model testers left these. None has a test.
+
+| Lead | Evidence |
+|---|---|
+| Under the race detector, `effects pause` on 64 partitions is slower than in the fifth release. Adopting a catalog took 0.30 s of a profile, against 0.16 s. | Few samples, on an overloaded machine |
+| A rare `Table.Scan` under writes sorts all dirty rows, and took 27% of the apply loop in `BenchmarkApply`. | One profile |
+| The check of package state moves the receiver of each method value to the module's heap. | Counted in `claims`, which avoids it |
+| A table whose load fails once, as for lack of descriptors, stays on Pebble's slower path until a compaction. | By reading |
+| A backup does not verify the checksums of its values. | Shown with one replica |
+| Two concurrent `cluster add` commands can register one address in two spellings. | By reading |
+| A forwarded look-up has no `Cache-Control`, so a caching proxy might answer it. | By reading |
+| A real restore beside `backup prune`; the command gate's duration after a long `--until`; a memory limit of a real cgroup | Not run |
