@@ -1372,3 +1372,8 @@ That hides nothing while the fault corrupts one replica, whose state it requires
 | The test and the model of shared claim IDs refuse any revision's total | Stricter in what they refuse. The accepted copy with an earlier date is now a duplicate, and one with another total replaces it. |
 | The tests of revoked timers share their steps, and gain the HTTP route | Stricter |
 | `TestHeldJobsWaitAndTakeNoSlot` checks the sends of both partitions | Stricter |
+
+## A segment that is read again
+
+Without the delegation of segments, no fixed seed reached `partition.read_segment_again`, because the simulator's segments are too small to lose their memory. A rare step now makes every write read its segment again, through an archive outage.
+No other seed changes. This addition had no second reader.

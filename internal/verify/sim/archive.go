@@ -64,6 +64,8 @@ func (m *archiveMount) beginWrite() {
 
 // archive is the production ledger.Archive over a bucket in memory, with faults.
 type archive struct {
+	// clients holds those of all processes that have started.
+	clients []*checkpoint.Archive
 	// Archive has only the faults of single locations. The nodes use nodeView, which is behind mount.
 	*ledger.Archive
 	nodeView   *ledger.Archive
@@ -97,9 +99,11 @@ func (s *simulation) createArchive() {
 func (m *archiveMount) isDropped() bool { return m.Backend != m.mounted }
 
 func (a *archive) newClient() *checkpoint.Archive {
-	return &checkpoint.Archive{
+	client := &checkpoint.Archive{
 		Client: a, RunTask: a.runTask, LocalLeafCount: a.localLeafCount, MaxBacklogBytes: 64 << 20,
 	}
+	a.clients = append(a.clients, client)
+	return client
 }
 
 func (a *archive) runTask(_ time.Duration, task func(context.Context)) {

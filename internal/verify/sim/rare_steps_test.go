@@ -31,6 +31,7 @@ func listRareSteps() []rareStep {
 		{counterUndecidedDivergence, dropCheckpoints(divergence), isMinority},
 		{"replica.confirm_snapshot_with_absent_witness", dropCheckpoints(fault{"dead_voter_with_lagging_peers", (*nemesis).killVoterWhileTwoLag}), isMinority},
 		{"replica.resolve_dispute", divergence, isMinority},
+		{"partition.read_segment_again", fault{"archive_outage", (*nemesis).interruptArchiveWithoutSegmentMemory}, isMinority},
 	}
 	for _, f := range faults {
 		steps = append(steps, rareStep{faultCounterPrefix + f.name, f, isAnySeed})
@@ -44,6 +45,14 @@ func dropCheckpoints(original fault) fault {
 		n.dropsCheckpointReports = true
 		return original.inject(n, m)
 	}}
+}
+
+// interruptArchiveWithoutSegmentMemory makes the running processes read each segment again, during the outage and after it.
+func (n *nemesis) interruptArchiveWithoutSegmentMemory(m *machine) bool {
+	for _, client := range n.archive.clients {
+		client.ReadsSegmentsAgain = true
+	}
+	return n.interruptArchive(m)
 }
 
 // reachRareStep runs up to minSeedCount eligible seeds with only the step's fault while its entry in counts is zero.

@@ -39,5 +39,8 @@ type Archive struct {
 	// See config.Archive for these.
 	LocalLeafCount, MaxBacklogBytes uint64
 
+	// ReadsSegmentsAgain makes every write read its segment again, as for lack of memory. The simulator sets it, since its segments are small.
+	ReadsSegmentsAgain bool
+
 	memory segmentMemory
 }

@@ -214,7 +214,7 @@ func (a *Archiver) startWrite(machine *core.Machine) {
 	if reservedBytes == 0 {
 		return
 	}
-	if segment == nil {
+	if segment == nil || archive.ReadsSegmentsAgain {
 		stepReadSegmentAgain.Record()
 		if segment = a.readSegmentAgain(machine); segment == nil { // Another replica has archived it.
 			archive.memory.endWrite(reservedBytes)
